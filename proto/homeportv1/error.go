@@ -1,0 +1,26 @@
+package homeportv1
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Errorf returns a refusal. If it answers a write, that attempt will never be applied.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+// Unknownf returns a refusal of a write that may have been applied, or may yet be.
+func Unknownf(code Code, format string, args ...any) *Error {
+	e := Errorf(code, format, args...)
+	e.OutcomeUnknown = true
+	return e
+}
+
+func (e *Error) Error() string { return e.Code.Name() + ": " + e.Detail }
+
+// Response wraps the refusal as an answer.
+func (e *Error) Response() *Response { return &Response{Body: &Response_Error{Error: e}} }
+
+// Name returns the code as HTTP spells it, such as "stale_epoch".
+func (c Code) Name() string { return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_")) }

@@ -1,0 +1,50 @@
+package homeportv1
+
+import (
+	"fmt"
+	"hash/crc32"
+)
+
+// The two regions.
+const (
+	East = Region_REGION_EAST
+	West = Region_REGION_WEST
+)
+
+// ParseRegion reads "east" or "west".
+func ParseRegion(name string) (Region, error) {
+	switch name {
+	case "east":
+		return East, nil
+	case "west":
+		return West, nil
+	}
+	return 0, fmt.Errorf("region %q is neither east nor west", name)
+}
+
+// Valid reports whether r is East or West.
+func (r Region) Valid() bool { return r == East || r == West }
+
+// Other returns the region that r is not.
+func (r Region) Other() Region { return East + West - r }
+
+// Name returns "east" or "west", or "" for anything else.
+func (r Region) Name() string {
+	switch r {
+	case East:
+		return "east"
+	case West:
+		return "west"
+	}
+	return ""
+}
+
+// LogName returns the name of a region's log for a shard, such as "east.17".
+func LogName(origin Region, shard uint32) string { return fmt.Sprintf("%s.%d", origin.Name(), shard) }
+
+// ShardOf returns a tenant's shard, the same in both regions: the CRC-32 (IEEE) of its name, which
+// every language has, mixed by a multiplication and scaled to the number of shards.
+func ShardOf(tenant string, shards int) uint32 {
+	mixed := crc32.ChecksumIEEE([]byte(tenant)) * 0x9e3779b1
+	return uint32(uint64(mixed) * uint64(shards) >> 32)
+}
