@@ -1,0 +1,68 @@
+// Package machine is all that the core of a node knows of the world: a clock, a network, and one
+// thread of control, the loop.
+//
+// The core (replica, shard, mirror, directory, lease, failover, router, witness) starts no
+// goroutine, opens no socket, reads no clock and draws no random number except through a Machine,
+// and never lets the order of a map decide anything. So the same code runs on a real machine and,
+// replayable from a seed, on a simulated one.
+package machine
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Machine runs callbacks one at a time on the loop. Only the methods that say so may be called
+// from elsewhere.
+type Machine interface {
+	// Self is this process as its peers see it. Safe from any goroutine.
+	Self() Sender
+	// Now reads a clock that never goes back and runs through suspension. Safe from any goroutine.
+	Now() Instant
+	// Wall reads the calendar, for people. It must decide nothing. Safe from any goroutine.
+	Wall() time.Time
+	// Random returns 64 random bits.
+	Random() uint64
+	// Log returns the process's logger. Safe from any goroutine.
+	Log() *slog.Logger
+
+	// Send hands body over and returns at once. A message may be lost, or arrive very late. Those
+	// to one peer on one lane arrive at most once and, unless a connection breaks, in order.
+	// Sending to oneself works.
+	Send(to Peer, topic Topic, body []byte)
+	// Handle names the receiver of a topic's messages. The receiver may keep body.
+	Handle(topic Topic, receive func(from Sender, body []byte))
+
+	// After runs f on the loop once d has passed.
+	After(d time.Duration, f func())
+	// Soon runs f on the loop after the events that have already arrived. Work that is put off
+	// until then is done once for all of them, which is how batches form without waiting.
+	Soon(f func())
+	// Post runs f on the loop. Safe from any goroutine; it never blocks.
+	Post(f func())
+	// Go runs work, which may block, off the loop, and then done on the loop.
+	Go(work, done func())
+	// Each calls f(0) to f(n-1), perhaps in parallel, and returns when all have.
+	Each(n int, f func(i int))
+	// Fail ends the process at once, as after a failed fsync. It does not return. Safe from any goroutine.
+	Fail(err error)
+}
+
+// Every runs f on the loop again and again, period apart.
+func Every(m Machine, period time.Duration, f func()) {
+	var run func()
+	run = func() {
+		f()
+		m.After(period, run)
+	}
+	m.After(period, run)
+}
+
+// Instant is a reading of one process's clock. It is always positive, and means nothing to another process.
+type Instant int64
+
+// Add returns the instant d later.
+func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
+
+// Sub returns the time from u to t.
+func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }

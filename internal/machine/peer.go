@@ -1,0 +1,97 @@
+package machine
+
+import pb "tidewell.dev/homeport/proto/homeportv1"
+
+// Site is where a process stands: in a region, or at the witness's third site.
+type Site uint8
+
+// The three sites. A region's has the region's number.
+const (
+	East    = Site(pb.East)
+	West    = Site(pb.West)
+	Witness = Site(3)
+)
+
+// Region returns the site's region, which is not valid for the witness.
+func (s Site) Region() pb.Region {
+	if s == Witness {
+		return pb.Region_REGION_UNSPECIFIED
+	}
+	return pb.Region(s)
+}
+
+func (s Site) String() string {
+	if s == Witness {
+		return "witness"
+	}
+	return s.Region().Name()
+}
+
+// Peer is where to send.
+type Peer struct {
+	Site    Site
+	Address string // host:port
+}
+
+// Sender is a process. The transport has checked its cluster, shard count and site.
+type Sender struct {
+	Peer
+	Name string
+	Life uint64 // drawn at random each time the process starts
+}
+
+// Topic names the part of a process that a message is for.
+type Topic uint8
+
+// The topics. Their numbers are on the wire.
+const (
+	TopicRaft       Topic = 1  // appends, votes and their answers
+	TopicPulse      Topic = 2  // liveness between nodes that share Raft groups
+	TopicSnapshot   Topic = 3  // Raft snapshots, in chunks
+	TopicDirectory  Topic = 4  // reports to the directory, and its answers
+	TopicAtlas      Topic = 5  // members and placement, between the two directories
+	TopicLease      Topic = 6  // a region's lease, passed on to its nodes
+	TopicGrant      Topic = 7  // grants and votes, among the directories and the witness
+	TopicCall       Topic = 8  // requests passed to another node of the region
+	TopicMirror     Topic = 9  // log entries on the link
+	TopicMirrorBeat Topic = 10 // handshakes and heartbeats on the link
+	TopicFarWrite   Topic = 11 // writes forwarded over the link
+	TopicSeed       Topic = 12 // a shard's snapshot on the link
+)
+
+// Lane is a connection of its own, so that what is urgent never queues behind what is large.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneControl Lane = iota
+	LaneData
+	LaneCalls
+	LaneBulk
+)
+
+// Lane returns the lane that the topic travels on.
+func (t Topic) Lane() Lane {
+	switch t {
+	case TopicRaft, TopicMirror:
+		return LaneData
+	case TopicCall, TopicFarWrite:
+		return LaneCalls
+	case TopicSnapshot, TopicSeed, TopicAtlas:
+		return LaneBulk
+	default:
+		return LaneControl
+	}
+}
+
+// Allowed reports whether a process at one site may speak on the topic to a process at another.
+func (t Topic) Allowed(from, to Site) bool {
+	switch t {
+	case TopicGrant:
+		return true
+	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicSeed:
+		return from != to && from != Witness && to != Witness
+	default:
+		return from == to
+	}
+}

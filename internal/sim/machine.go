@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Machine is one life of a simulated process. For a disk, give the process Pebble's crashable
+// in-memory file system, and its next life a CrashClone of that.
+type Machine struct {
+	// Failure is what the process passed to Fail, if it did.
+	Failure error
+
+	world    *World
+	self     machine.Sender
+	origin   machine.Instant
+	rate     float64
+	handlers map[machine.Topic]func(machine.Sender, []byte)
+	arrivals map[connection]time.Duration
+	dead     bool
+	paused   bool
+	held     []func()
+}
+
+type connection struct {
+	to   machine.Peer
+	lane machine.Lane
+}
+
+// failed unwinds a process that called Fail.
+type failed struct{}
+
+// Start begins a life at an address, killing any earlier one. Its clock runs fast or slow by drift,
+// such as 0.01 for one percent fast.
+func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
+	if old := w.machines[at]; old != nil {
+		old.Kill()
+	}
+	m := &Machine{
+		world:    w,
+		self:     machine.Sender{Peer: at, Name: name, Life: w.Rand.Uint64() | 1},
+		origin:   machine.Instant(w.Between(time.Hour, 1000*time.Hour)),
+		rate:     1 + drift,
+		handlers: map[machine.Topic]func(machine.Sender, []byte){},
+		arrivals: map[connection]time.Duration{},
+	}
+	w.machines[at] = m
+	return m
+}
+
+// Kill ends the life: nothing more runs on it.
+func (m *Machine) Kill() { m.dead, m.held = true, nil }
+
+// Dead reports whether the life has ended.
+func (m *Machine) Dead() bool { return m.dead }
+
+// Pause holds everything back until Resume. The clock runs on.
+func (m *Machine) Pause() { m.paused = true }
+
+// Resume lets what was held back run, in order.
+func (m *Machine) Resume() {
+	held := m.held
+	m.paused, m.held = false, nil
+	for _, f := range held {
+		m.run(f)
+	}
+}
+
+func (m *Machine) run(f func()) {
+	switch {
+	case m.dead:
+	case m.paused:
+		m.held = append(m.held, f)
+	default:
+		defer func() {
+			if m.Failure != nil {
+				if r := recover(); r != nil && r != (failed{}) {
+					panic(r)
+				}
+			}
+		}()
+		f()
+	}
+}
+
+func (m *Machine) schedule(d time.Duration, f func()) { m.world.After(d, func() { m.run(f) }) }
+
+// Self implements machine.Machine, as do the methods below.
+func (m *Machine) Self() machine.Sender { return m.self }
+
+func (m *Machine) Now() machine.Instant {
+	return m.origin.Add(time.Duration(float64(m.world.now) * m.rate))
+}
+
+func (m *Machine) Wall() time.Time { return time.Unix(1_700_000_000, int64(m.Now())) }
+func (m *Machine) Random() uint64  { return m.world.Rand.Uint64() }
+
+func (m *Machine) Log() *slog.Logger {
+	return slog.New(m.world.Logs).With("at", m.world.now, "node", m.self.Name)
+}
+
+func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
+	w := m.world
+	if !topic.Allowed(m.self.Site, to.Site) {
+		panic("sim: a topic was sent where it is not allowed")
+	}
+	target := w.machines[to]
+	if target == nil || m.dead || to != m.self.Peer && w.Blocked != nil && w.Blocked(m.self.Peer, to) {
+		return
+	}
+	c := connection{to, topic.Lane()}
+	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, to))
+	target.schedule(m.arrivals[c]-w.now, func() {
+		if receive := target.handlers[topic]; receive != nil {
+			receive(m.self, body)
+		}
+	})
+}
+
+func (m *Machine) Handle(topic machine.Topic, receive func(machine.Sender, []byte)) {
+	m.handlers[topic] = receive
+}
+
+func (m *Machine) After(d time.Duration, f func()) { m.schedule(time.Duration(float64(d)/m.rate)+1, f) }
+func (m *Machine) Soon(f func())                   { m.schedule(0, f) }
+func (m *Machine) Post(f func())                   { m.schedule(0, f) }
+
+// Go lets time pass before the work and after it, so that a crash can fall on either side.
+func (m *Machine) Go(work, done func()) {
+	m.schedule(m.world.Between(0, time.Millisecond), func() {
+		work()
+		m.schedule(m.world.Between(0, 200*time.Microsecond), done)
+	})
+}
+
+func (m *Machine) Each(n int, f func(int)) {
+	for i := range n {
+		f(i)
+	}
+}
+
+func (m *Machine) Fail(err error) {
+	m.Failure = err
+	m.Kill()
+	panic(failed{})
+}

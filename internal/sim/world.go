@@ -1,0 +1,97 @@
+// Package sim is a world of simulated machines: one goroutine, one seed, fake time, a fake network
+// and fake disks. The same seed gives the same run.
+package sim
+
+import (
+	"container/heap"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// World holds the machines and the events that are to happen to them.
+type World struct {
+	// Rand is the source of every choice.
+	Rand *rand.Rand
+	// Blocked, if set, says whether a message between two peers is lost.
+	Blocked func(from, to machine.Peer) bool
+	// Delay says how long a message takes. By default the sites are 70 ms of round trip apart.
+	Delay func(from, to machine.Peer) time.Duration
+	// Logs receives what the machines log. By default nothing does.
+	Logs slog.Handler
+
+	now      time.Duration
+	events   events
+	sequence uint64
+	machines map[machine.Peer]*Machine
+}
+
+// NewWorld returns an empty world.
+func NewWorld(seed uint64) *World {
+	w := &World{
+		Rand:     rand.New(rand.NewPCG(seed, 0)),
+		Logs:     slog.DiscardHandler,
+		machines: map[machine.Peer]*Machine{},
+	}
+	w.Delay = func(from, to machine.Peer) time.Duration {
+		if from.Site == to.Site {
+			return w.Between(100*time.Microsecond, time.Millisecond)
+		}
+		return w.Between(35*time.Millisecond, 37*time.Millisecond)
+	}
+	return w
+}
+
+// Now returns the true time since the world began.
+func (w *World) Now() time.Duration { return w.now }
+
+// Between draws a duration.
+func (w *World) Between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.Rand.Int64N(int64(most-least)+1))
+}
+
+// After runs f once d has passed, outside any machine.
+func (w *World) After(d time.Duration, f func()) {
+	w.sequence++
+	heap.Push(&w.events, event{at: w.now + max(d, 0), sequence: w.sequence, run: f})
+}
+
+// Run lets d pass.
+func (w *World) Run(d time.Duration) { w.RunUntil(d, func() bool { return false }) }
+
+// RunUntil lets time pass until done, or for limit at most, and reports which.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.run()
+	}
+	return true
+}
+
+type event struct {
+	at       time.Duration
+	sequence uint64
+	run      func()
+}
+
+type events []event
+
+func (h events) Len() int      { return len(h) }
+func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h events) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].sequence < h[j].sequence
+}
+func (h *events) Push(e any) { *h = append(*h, e.(event)) }
+func (h *events) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
