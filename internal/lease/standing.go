@@ -1,0 +1,36 @@
+package lease
+
+import pb "tidewell.dev/homeport/proto/homeportv1"
+
+// Standing is what a node knows of its region's right to write. It may be out of date; only
+// Holder.Holds may decide that a write is acknowledged.
+type Standing struct {
+	// Term is 1 in a new cluster and rises with each takeover. It is 0 until the node has heard.
+	Term uint64
+	// Ruler is the region whose takeover began Term.
+	Ruler pb.Region
+	// Reason says why it did.
+	Reason string
+	// Deposed is the region that was taken over and is not yet reinstated, if any.
+	Deposed pb.Region
+	// Ripe says that this region is the ruler, that its directory is confirmed, and that the
+	// deposed region's last lease has run out: the shards may now take over.
+	Ripe bool
+	// Waiting says that the directory restarted and has not been confirmed.
+	Waiting bool
+	// Vouched says that an operator has told this region to go on without the other's
+	// confirmation. It lasts until the other region is heard again or the directory restarts.
+	Vouched bool
+	// LinkUp says that the other region was heard in the last 1.5 seconds.
+	LinkUp bool
+	// Witness is "up", "down" or "none".
+	Witness string
+}
+
+// Holder is a node's share of its region's lease. It is safe from any goroutine.
+type Holder interface {
+	Standing() Standing
+	// Holds reports whether, at this instant, the region has a lease and has not been deposed
+	// since term. A write committed under that term may then be acknowledged.
+	Holds(term uint64) bool
+}

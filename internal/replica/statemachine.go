@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// GroupID names a Raft group within a region. A shard's group has the shard's number.
+type GroupID uint32
+
+// Prefix returns the bytes that start every key of the group's state machine. A snapshot of the
+// group is exactly the keys with this prefix.
+func (id GroupID) Prefix() []byte {
+	return binary.BigEndian.AppendUint16([]byte{'g'}, uint16(id))
+}
+
+// DirectoryGroup is the one group that is not a shard.
+const DirectoryGroup GroupID = 0xfffe
+
+// StateMachine is what a group replicates.
+type StateMachine interface {
+	// Load reads the state from the store: when the copy opens, and after a snapshot replaced it.
+	// The copy is not Ready from before its keys are touched until after Load.
+	Load() error
+	// Apply executes committed entries into an indexed batch, the same way on every copy. The loop
+	// waits meanwhile, but other groups may be applying in parallel: touch nothing shared.
+	Apply(b *pebble.Batch, entries []Entry) error
+	// Applied runs on the loop once that batch is visible in the store.
+	Applied()
+	// Changed runs on the loop when the copy's status changes.
+	Changed(Status)
+	// Close runs on the loop before the copy's keys are deleted from this node.
+	Close()
+}
+
+// Entry is a committed entry: a proposal's data, or else a Restart.
+type Entry struct {
+	Data    []byte
+	Restart *Restart
+}
+
+// Restart is the first entry of a group that formed from nothing, or that found a leader only by
+// comparing logs. Either way it may have forgotten entries, and no copy is Ready before applying this.
+type Restart struct {
+	// Nonce is random and not zero.
+	Nonce uint64
+	// Whole says that no voter stayed up throughout.
+	Whole bool
+}
+
+// Status is one copy's standing in its group.
+type Status struct {
+	// Ready says that the copy has applied all that was committed before this process started, and may answer.
+	Ready bool
+	// Leading says that the copy is Ready, leads, and has applied an entry of its own term. When it
+	// turns false or RaftTerm changes, proposals not yet applied may or may not be.
+	Leading bool
+	// Leader is the name of the leader's node, or "" if none is known.
+	Leader   string
+	RaftTerm uint64
+}
