@@ -1,0 +1,22 @@
+// Command homeport is the whole product: a node, a witness, a cluster on one machine, and the
+// tools that operate them. Each subcommand has a file of its own.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	// The first signal asks the command to stop; a second ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "homeport:", err)
+		os.Exit(1)
+	}
+}
