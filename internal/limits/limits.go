@@ -32,3 +32,10 @@ const (
 	WriteWait        = 3 * time.Second
 	FarWriteWait     = 900 * time.Millisecond
 )
+
+// What a client may send at once. The largest commit fits in a request, with its keys and conditions.
+const (
+	RequestBytes  = 6 << 20
+	BatchBytes    = 8 << 20
+	BatchRequests = 4096
+)

@@ -24,3 +24,9 @@ func (e *Error) Response() *Response { return &Response{Body: &Response_Error{Er
 
 // Name returns the code as HTTP spells it, such as "stale_epoch".
 func (c Code) Name() string { return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_")) }
+
+// Is makes errors.Is match refusals by their code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.GetCode() == e.GetCode()
+}

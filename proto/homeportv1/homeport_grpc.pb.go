@@ -46,6 +46,7 @@ type HomeportClient interface {
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadLogResponse, error)
 	Routes(ctx context.Context, in *RoutesRequest, opts ...grpc.CallOption) (*RoutesResponse, error)
 	// Exchange carries any requests, many to a packet. Responses come in any order, matched by id.
+	// An empty batch is a ping: some batch, perhaps an empty one, comes back at once.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 }
 
@@ -155,6 +156,7 @@ type HomeportServer interface {
 	ReadLog(context.Context, *ReadLogRequest) (*ReadLogResponse, error)
 	Routes(context.Context, *RoutesRequest) (*RoutesResponse, error)
 	// Exchange carries any requests, many to a packet. Responses come in any order, matched by id.
+	// An empty batch is a ping: some batch, perhaps an empty one, comes back at once.
 	Exchange(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	mustEmbedUnimplementedHomeportServer()
 }

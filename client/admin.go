@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"iter"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Status returns the state of the region that answers. Use [Client.In] to choose it.
+func (c *Client) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Status{Status: request}})
+	return response.GetStatus(), err
+}
+
+// Digest scans the region's records, ownership and ledger. Regions that have converged agree on it.
+func (c *Client) Digest(ctx context.Context, request *pb.DigestRequest) (*pb.DigestResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Digest{Digest: request}})
+	return response.GetDigest(), err
+}
+
+// Routes returns where the region keeps each shard.
+func (c *Client) Routes(ctx context.Context) (*pb.RoutesResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}})
+	return response.GetRoutes(), err
+}
+
+// Nodes returns the region's members.
+func (c *Client) Nodes(ctx context.Context) ([]*pb.Node, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}})
+	return response.GetListNodes().GetItems(), err
+}
+
+// ChangeNode adds, drains or removes a member of the region.
+func (c *Client) ChangeNode(ctx context.Context, request *pb.ChangeNodeRequest) error {
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: request}})
+	return err
+}
+
+// CreateCredential is PutCredential with a new random secret. The secret is returned even with an
+// error, since the credential may exist all the same.
+func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string) (secret string, err error) {
+	secret = "hp_" + rand.Text()
+	return secret, c.PutCredential(ctx, name, role, tenant, secret)
+}
+
+// PutCredential makes the secret a bearer token of the role "admin", "application" or "tenant", in
+// place of any earlier one of that name. Only the last role takes a tenant. The secret's hash is
+// sent, never the secret.
+func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret string) error {
+	hash := sha256.Sum256([]byte(secret))
+	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}}})
+	return err
+}
+
+// RevokeCredential ends a credential, also for connections that are open.
+func (c *Client) RevokeCredential(ctx context.Context, name string) error {
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}}})
+	return err
+}
+
+// Credentials returns the credentials that the region knows, revoked ones included.
+func (c *Client) Credentials(ctx context.Context) ([]*pb.Credential, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}})
+	return response.GetListCredentials().GetItems(), err
+}
+
+// Audit yields the region's record of operators' actions.
+func (c *Client) Audit(ctx context.Context) iter.Seq2[*pb.AuditRecord, error] {
+	return pages(func(cursor string) ([]*pb.AuditRecord, string, error) {
+		request := &pb.ListAuditRequest{Cursor: cursor, Limit: limits.PageItems}
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListAudit{ListAudit: request}})
+		return response.GetListAudit().GetItems(), response.GetListAudit().GetNext(), err
+	})
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	sendTimeout = 10 * time.Second
+	// doTimeout outlasts a failover.
+	doTimeout = 30 * time.Second
+)
+
+// Call is a request for [Client.Send].
+type Call struct {
+	// Request is not changed, and not used once Send has returned.
+	Request *pb.Request
+	// Prefer is the region to try first. Zero means the local one.
+	Prefer pb.Region
+	// Pinned keeps the call out of the other region.
+	Pinned bool
+	// Once sends the request at most once, and adds no idempotency key.
+	Once bool
+	// Timeout covers all attempts. Zero means ten seconds.
+	Timeout time.Duration
+	// Done runs exactly once, perhaps before Send returns. It must not block.
+	Done func(Result)
+}
+
+// Result is how a [Call] ended.
+type Result struct {
+	// Response is nil if Err is not.
+	Response *pb.Response
+	// Err is the last refusal. Its outcome is unknown if that of any attempt is.
+	Err *pb.Error
+	// Region is where the last attempt went.
+	Region pb.Region
+	// Attempts counts the times that the request was sent.
+	Attempts int
+	// Unconfirmed marks a read that was served without the region's lease.
+	Unconfirmed bool
+}
+
+// call is a Call under way. At any moment it belongs to one node, one timer or one goroutine.
+type call struct {
+	cluster *cluster
+	done    func(Result)
+	encoded []byte
+	tenant  string
+	traits  traits
+	once    bool
+
+	started, deadline time.Time
+	abandoned         atomic.Bool // its caller has stopped waiting
+
+	region   *region
+	node     *node // of the latest attempt
+	attempts int
+	unknown  bool // some attempt may have been applied
+}
+
+// Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
+// can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
+func (c *Client) Send(spec Call) { c.start(spec) }
+
+func (c *Client) start(spec Call) *call {
+	request := spec.Request
+	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
+		request = c.keyed(commit)
+	}
+	now := time.Now()
+	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
+	k := &call{
+		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
+		started: now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
+	}
+	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
+	if k.region == nil && k.traits.roams {
+		k.region = c.region(name.Other())
+	}
+	var err error
+	switch k.encoded, err = request.MarshalVT(); {
+	case err != nil:
+		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the request cannot be encoded: %v", err))
+	case len(k.encoded) > limits.RequestBytes:
+		k.fail(pb.Errorf(pb.Code_CODE_TOO_LARGE, "a request may take %d bytes; split this one", limits.RequestBytes))
+	case k.region == nil:
+		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client has no address in region %q; give it one", name.Name()))
+	default:
+		k.dispatch()
+	}
+	return k
+}
+
+// keyed returns the commit with an idempotency key that no other has.
+func (c *cluster) keyed(commit *pb.CommitRequest) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both,
+		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36),
+	}}}
+}
+
+// Do makes any request and waits for its answer. Like Send, it does nothing about tokens.
+func (c *Client) Do(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	result, err := c.do(ctx, Call{Request: request})
+	return result.Response, err
+}
+
+func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
+	if err := ctx.Err(); err != nil {
+		return Result{}, err
+	}
+	spec.Timeout = doTimeout + waitOf(spec.Request)
+	if deadline, ok := ctx.Deadline(); ok {
+		spec.Timeout = max(time.Until(deadline), 1)
+	}
+	ended := make(chan Result, 1)
+	spec.Done = func(r Result) { ended <- r }
+	k := c.start(spec)
+	select {
+	case result := <-ended:
+		if result.Err != nil {
+			return result, result.Err
+		}
+		return result, nil
+	case <-ctx.Done():
+		k.abandoned.Store(true)
+		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no answer had come")
+		refusal.OutcomeUnknown = spec.Request.Writes()
+		return Result{}, fmt.Errorf("%w: %w", ctx.Err(), refusal)
+	}
+}
+
+// waitOf returns how long a request asks the server to wait.
+func waitOf(r *pb.Request) time.Duration {
+	return time.Duration(r.GetReadLog().GetWaitMs()+r.GetGet().GetWaitMs()+r.GetList().GetWaitMs()) * time.Millisecond
+}
+
+// dispatch hands the call to the best node there is.
+func (k *call) dispatch() {
+	if k.over() {
+		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client was closed, or the call given up"))
+		return
+	}
+	first, second := k.region, k.elsewhere()
+	if second != nil && k.traits.writes && k.node == nil && first.fenced(k.started) {
+		first, second = second, first
+	}
+	for _, worst := range [...]health{answering, silent} {
+		for _, r := range [...]*region{first, second} {
+			if r == nil {
+				continue
+			}
+			if n := r.choose(k, worst); n != nil {
+				k.region, k.node = r, n
+				n.enqueue(k)
+				return
+			}
+		}
+	}
+	k.refused(k.region.whyUnreachable())
+}
+
+// elsewhere returns the other region, if the call may go there.
+func (k *call) elsewhere() *region {
+	if !k.traits.roams {
+		return nil
+	}
+	return k.cluster.region(k.region.name.Other())
+}
+
+func (k *call) over() bool { return k.abandoned.Load() || k.cluster.ctx.Err() != nil }
+
+// answered takes a node's response to an attempt.
+func (k *call) answered(response *pb.Response) {
+	refusal := response.GetError()
+	switch {
+	case refusal == nil:
+		k.cluster.budget.earn(creditPerAnswer)
+		k.done(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed})
+	case passing(refusal.Code):
+		k.refused(refusal)
+	default:
+		result := k.failure(refusal)
+		result.Unconfirmed = response.Unconfirmed
+		k.done(result)
+	}
+}
+
+func (k *call) fail(refusal *pb.Error) { k.done(k.failure(refusal)) }
+
+func (k *call) failure(refusal *pb.Error) Result {
+	result := Result{Err: refusal.CloneVT(), Attempts: k.attempts}
+	result.Err.OutcomeUnknown = k.traits.writes && (k.unknown || refusal.OutcomeUnknown)
+	if k.region != nil {
+		result.Region = k.region.name
+	}
+	return result
+}

@@ -1,0 +1,147 @@
+// Package client is the Go client of Homeport.
+//
+// One [Client] serves a whole program. It finds the nodes that hold each tenant, gathers concurrent
+// calls to a node into one packet, and goes around nodes and regions that fail.
+//
+// # Retries
+//
+// A call is retried until it succeeds, is refused for good, or its context ends (after 30 seconds
+// if that has no deadline). Every commit carries an idempotency key, so it is applied at most once
+// however often it is sent. If a write fails and [OutcomeUnknown] is false, no attempt of it was or
+// will be applied. To retry a write whose outcome is unknown, choose its key with [IdempotencyKey].
+//
+// # Reading your writes
+//
+// The client remembers the token of its latest write to each tenant, and its reads wait for it in
+// whichever region serves them. If a failover cut that write off, the next read of the tenant fails
+// with [ErrStranded] or [ErrLost]; later reads show the tenant as it now is. To read another
+// program's write, pass its token with [After].
+//
+// # Regions
+//
+// Calls go to the local region, and to the other while the local one is down, fenced or cut off
+// from the tenant's owner. Calls about one region, such as [Client.Nodes], never do. [Client.In]
+// pins every call to a region.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Config says where a cluster is and who is calling.
+type Config struct {
+	// East and West are gRPC addresses of some nodes of each region; the client finds the rest.
+	// One of them may be empty.
+	East, West []string
+	// Local is the region to prefer. The default is the first that has addresses.
+	Local pb.Region
+	// Token is the bearer token.
+	Token string
+	// TLS secures the connections. Nil means plain text.
+	TLS *tls.Config
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	*cluster
+	pin pb.Region
+}
+
+// cluster is what a client shares with its pinned views.
+type cluster struct {
+	config  Config
+	regions [pb.West + 1]*region // nil for a region without addresses
+	tokens  tokens
+	budget  retryBudget
+
+	keyPrefix string
+	keys      atomic.Uint64
+
+	ctx     context.Context // ends at Close
+	close   context.CancelFunc
+	running sync.WaitGroup
+}
+
+// New returns a client without waiting for any node to answer.
+func New(config Config) (*Client, error) {
+	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-"}
+	for name, seeds := range map[pb.Region][]string{pb.East: config.East, pb.West: config.West} {
+		if len(seeds) > 0 {
+			c.regions[name] = newRegion(c, name, seeds)
+		}
+	}
+	switch {
+	case len(config.East)+len(config.West) == 0:
+		return nil, errors.New("homeport: the client needs the address of at least one node")
+	case config.Local == 0 && len(config.East) > 0:
+		c.config.Local = pb.East
+	case config.Local == 0:
+		c.config.Local = pb.West
+	case c.region(config.Local) == nil:
+		return nil, fmt.Errorf("homeport: the local region, %v, has no addresses", config.Local)
+	}
+	c.ctx, c.close = context.WithCancel(context.Background())
+	for _, r := range c.regions {
+		if r != nil {
+			c.running.Go(r.followRoutes)
+		}
+	}
+	c.running.Go(c.watch)
+	return &Client{cluster: c}, nil
+}
+
+// In returns a view of the client whose calls go to that region and no other.
+// It shares the client's connections and tokens.
+func (c *Client) In(region pb.Region) *Client { return &Client{cluster: c.cluster, pin: region} }
+
+// Close fails the calls under way and closes the connections, also those of views made by In.
+func (c *Client) Close() error {
+	c.close()
+	c.running.Wait()
+	for _, r := range c.regions {
+		if r != nil {
+			for _, n := range r.routes.Load().nodes {
+				n.retire()
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) region(name pb.Region) *region {
+	if !name.Valid() {
+		return nil
+	}
+	return c.regions[name]
+}
+
+// watch is the one timer behind every deadline and every judgement of a node's silence.
+func (c *cluster) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		c.budget.earn(creditPerTick)
+		now := time.Now()
+		for _, r := range c.regions {
+			if r != nil {
+				for _, n := range r.routes.Load().nodes {
+					n.sweep(now)
+				}
+			}
+		}
+	}
+}

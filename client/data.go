@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A WriteOption changes a Put, Delete or Commit.
+type WriteOption func(*pb.CommitRequest)
+
+// IfMatch writes only if the record has this ETag. In a Commit it holds for every operation;
+// to give each its own condition, set it in the operation.
+func IfMatch(etag string) WriteOption { return eachOp(func(op *pb.Op) { op.IfMatch = etag }) }
+
+// IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
+func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true }) }
+
+func eachOp(change func(*pb.Op)) WriteOption {
+	return func(r *pb.CommitRequest) {
+		ops := make([]*pb.Op, len(r.Ops))
+		for i, op := range r.Ops {
+			ops[i] = &pb.Op{Key: op.Key, Value: op.Value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+			change(ops[i])
+		}
+		r.Ops = ops
+	}
+}
+
+// IdempotencyKey names the write, so that it is applied once even if another call or another
+// program repeats it. Without it the client picks a key for its own retries.
+func IdempotencyKey(key string) WriteOption {
+	return func(r *pb.CommitRequest) { r.IdempotencyKey = key }
+}
+
+// Epoch writes only while the tenant has this epoch, and otherwise fails with [ErrStaleEpoch].
+func Epoch(epoch uint64) WriteOption { return func(r *pb.CommitRequest) { r.Epoch = epoch } }
+
+// Both answers only once both regions have the write, so that no failover can strand it.
+func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
+
+// Put saves a JSON document.
+func (c *Client) Put(ctx context.Context, tenant, key string, document []byte, options ...WriteOption) (*pb.CommitResponse, error) {
+	if len(document) == 0 {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "the document is empty; to remove a record, use Delete")
+	}
+	return c.Commit(ctx, tenant, []*pb.Op{{Key: key, Value: document}}, options...)
+}
+
+// Delete removes a record, whether or not it exists.
+func (c *Client) Delete(ctx context.Context, tenant, key string, options ...WriteOption) (*pb.CommitResponse, error) {
+	return c.Commit(ctx, tenant, []*pb.Op{{Key: key}}, options...)
+}
+
+// Commit applies all the operations or none. An operation without a value is a delete.
+func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, options ...WriteOption) (*pb.CommitResponse, error) {
+	request := &pb.CommitRequest{Tenant: tenant, Ops: ops}
+	for _, option := range options {
+		option(request)
+	}
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Commit{Commit: request}})
+	if err != nil {
+		return nil, err
+	}
+	saved := response.GetCommit()
+	c.tokens.remember(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), seq: saved.GetSeq()})
+	return saved, nil
+}
+
+// A ReadOption changes a Get.
+type ReadOption func(*pb.GetRequest)
+
+// After reads at or after a token, in place of the one that the client carries.
+func After(token string) ReadOption { return func(r *pb.GetRequest) { r.After = token } }
+
+// Get returns a record, or [ErrNotFound].
+func (c *Client) Get(ctx context.Context, tenant, key string, options ...ReadOption) (*pb.GetResponse, error) {
+	request := &pb.GetRequest{Tenant: tenant, Key: key}
+	for _, option := range options {
+		option(request)
+	}
+	response, err := c.read(ctx, tenant, request.After, func(after string) *pb.Request {
+		request.After = after
+		return &pb.Request{Body: &pb.Request_Get{Get: request}}
+	})
+	return response.GetGet(), err
+}
+
+// List returns one page of a tenant's records, in key order.
+func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
+	request = request.CloneVT()
+	response, err := c.read(ctx, request.Tenant, request.After, func(after string) *pb.Request {
+		request.After = after
+		return &pb.Request{Body: &pb.Request_List{List: request}}
+	})
+	return response.GetList(), err
+}
+
+// Records yields the records whose keys have the prefix, in key order. Each page is read at or
+// after the one before it; together they are not one snapshot.
+func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
+	return func(yield func(*pb.Record, error) bool) {
+		after := ""
+		pages(func(cursor string) ([]*pb.Record, string, error) {
+			page, err := c.List(ctx, &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems, After: after})
+			after = page.GetToken()
+			return page.GetItems(), page.GetNext(), err
+		})(yield)
+	}
+}
+
+// CreateTenant returns once the tenant's owner can write it. It is safe to repeat.
+func (c *Client) CreateTenant(ctx context.Context, name string, home pb.Region) (*pb.CreateTenantResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}}})
+	return response.GetCreateTenant(), err
+}
+
+// Tenant returns a tenant as the region that answers knows it.
+func (c *Client) Tenant(ctx context.Context, name string) (*pb.Tenant, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}})
+	return response.GetTenant(), err
+}
+
+// Tenants yields the tenants that a region owns, or all of them if owner is zero.
+func (c *Client) Tenants(ctx context.Context, owner pb.Region) iter.Seq2[*pb.Tenant, error] {
+	return pages(func(cursor string) ([]*pb.Tenant, string, error) {
+		request := &pb.ListTenantsRequest{Owner: owner, Cursor: cursor, Limit: limits.PageItems}
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}})
+		return response.GetListTenants().GetItems(), response.GetListTenants().GetNext(), err
+	})
+}
+
+// ReadLog returns one page of a log.
+func (c *Client) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}})
+	return response.GetReadLog(), err
+}
+
+// pages yields the items of every page. An error is the last thing that it yields.
+func pages[T any](fetch func(cursor string) (items []*T, next string, err error)) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		for cursor := ""; ; {
+			items, next, err := fetch(cursor)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if cursor = next; cursor == "" {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Move starts moving tenants to a region, which becomes their home. It asks the other region, their owner.
+func (c *Client) Move(ctx context.Context, to pb.Region, tenants ...string) (*pb.Operation, error) {
+	response, err := c.order(ctx, to.Other(), &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: to, Tenants: tenants}}})
+	return response.GetOperation(), err
+}
+
+// Failback starts moving a region's tenants home. It asks the other region, their owner.
+func (c *Client) Failback(ctx context.Context, to pb.Region) (*pb.Operation, error) {
+	response, err := c.order(ctx, to.Other(), &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}})
+	return response.GetOperation(), err
+}
+
+// Failover has the other region take over from one that is down. Without the witness's vote it needs
+// confirmDown, the operator's word that the region is down.
+func (c *Client) Failover(ctx context.Context, from pb.Region, confirmDown bool) (*pb.Operation, error) {
+	request := &pb.FailoverRequest{From: from, ConfirmDown: confirmDown}
+	response, err := c.order(ctx, from.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: request}})
+	return response.GetOperation(), err
+}
+
+// PlanFailover says what a failover would move and put at risk, and changes nothing.
+func (c *Client) PlanFailover(ctx context.Context, from pb.Region) (*pb.FailoverPlan, error) {
+	request := &pb.FailoverRequest{From: from, DryRun: true}
+	response, err := c.order(ctx, from.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: request}})
+	return response.GetFailoverPlan(), err
+}
+
+// order sends a request to the region that can carry it out, unless the client is pinned.
+func (c *Client) order(ctx context.Context, to pb.Region, request *pb.Request) (*pb.Response, error) {
+	result, err := c.do(ctx, Call{Request: request, Prefer: to})
+	return result.Response, err
+}
+
+// Operation returns the progress of a move, failover or failback. The region that accepted it knows
+// it, so unless the client is pinned it asks both.
+func (c *Client) Operation(ctx context.Context, id string) (*pb.Operation, error) {
+	request := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: id}}}
+	if c.pin != 0 || c.region(c.config.Local.Other()) == nil {
+		response, err := c.Do(ctx, request)
+		return response.GetOperation(), err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		operation *pb.Operation
+		err       error
+	}
+	answers := make(chan answer, 2)
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		go func() {
+			operation, err := c.In(region).Operation(ctx, id)
+			answers <- answer{operation, err}
+		}()
+	}
+	first := <-answers
+	if first.err == nil {
+		return first.operation, nil
+	}
+	if second := <-answers; Code(second.err) != pb.Code_CODE_NOT_FOUND {
+		return second.operation, second.err
+	}
+	return nil, first.err
+}
+
+// Operations returns the region's recent operations.
+func (c *Client) Operations(ctx context.Context) ([]*pb.Operation, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}})
+	return response.GetListOperations().GetItems(), err
+}
+
+// Vouch lets a waiting "region" or waiting "disks" go on. The caller accepts the risk: if the word
+// is false, writes may be stranded or lost.
+func (c *Client) Vouch(ctx context.Context, what string) error {
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}})
+	return err
+}
+
+// Takeovers returns every takeover and what it left behind.
+func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+	return response.GetListTakeovers().GetItems(), err
+}
+
+// Stranded yields the ledger. An empty tenant or a zero state means any.
+func (c *Client) Stranded(ctx context.Context, tenant string, state pb.StrandedState) iter.Seq2[*pb.StrandedWrite, error] {
+	return pages(func(cursor string) ([]*pb.StrandedWrite, string, error) {
+		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Cursor: cursor, Limit: limits.PageItems}
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
+		return response.GetListStranded().GetItems(), response.GetListStranded().GetNext(), err
+	})
+}
+
+// Replay makes a stranded write again, once. If one of its records has changed since, it fails with
+// [ErrPreconditionFailed] unless forced.
+func (c *Client) Replay(ctx context.Context, id string, force bool) (*pb.StrandedWrite, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Force: force}}})
+	return response.GetResolved(), err
+}
+
+// Discard closes a stranded write without making it. The ledger keeps it.
+func (c *Client) Discard(ctx context.Context, id string) (*pb.StrandedWrite, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Discard: true}}})
+	return response.GetResolved(), err
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	routesAge = 3 * time.Second
+	routesGap = 250 * time.Millisecond // between fetches, however much is in doubt
+	// fenceMemory is how long new writes avoid a region that said it was fenced.
+	fenceMemory = time.Second
+)
+
+// region knows one region's nodes and which of them hold each shard. Any node passes a request on,
+// so stale routes cost time and nothing else.
+type region struct {
+	cluster  *cluster
+	name     pb.Region
+	seeds    []string
+	routes   atomic.Pointer[routes]
+	doubted  chan struct{}
+	fencedAt atomic.Pointer[time.Time]
+}
+
+// routes is never changed once shared.
+type routes struct {
+	nodes  []*node
+	shards [][]*node // the likely leader first; empty until a node has told
+}
+
+func newRegion(c *cluster, name pb.Region, seeds []string) *region {
+	r := &region{cluster: c, name: name, seeds: seeds, doubted: make(chan struct{}, 1)}
+	r.routes.Store(&routes{})
+	r.adopt(&pb.RoutesResponse{})
+	return r
+}
+
+// choose returns a node for the call's next attempt, no worse than the given health, or nil.
+func (r *region) choose(k *call, worst health) *node {
+	routes := r.routes.Load()
+	var copies []*node
+	if k.tenant != "" && len(routes.shards) > 0 {
+		copies = routes.shards[pb.ShardOf(k.tenant, len(routes.shards))]
+	}
+	if k.traits.writes {
+		for _, n := range copies {
+			if n != k.node && n.health() <= worst {
+				return n
+			}
+		}
+	}
+	for _, nodes := range [...][]*node{copies, routes.nodes} {
+		if n := lessBusy(nodes, k.node, worst); n != nil {
+			return n
+		}
+	}
+	return lessBusy(routes.nodes, nil, worst)
+}
+
+// lessBusy returns the one of two nodes, drawn at random, that owes fewer answers. A node that
+// slows down loses its share of the reads within a few calls, long before it counts as silent.
+func lessBusy(nodes []*node, avoid *node, worst health) *node {
+	if len(nodes) == 0 {
+		return nil
+	}
+	var first *node
+	start := rand.IntN(len(nodes))
+	for i := range nodes {
+		switch n := nodes[(start+i)%len(nodes)]; {
+		case n == avoid || n.health() > worst:
+		case first == nil:
+			first = n
+		case n.owed.Load() < first.owed.Load():
+			return n
+		default:
+			return first
+		}
+	}
+	return first
+}
+
+// whyUnreachable explains why no node can be chosen. A node that refused the token says the most.
+func (r *region) whyUnreachable() *pb.Error {
+	why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node of %s can be reached", r.name.Name())
+	for _, n := range r.routes.Load().nodes {
+		if broke := n.broke.Load(); broke != nil {
+			why = broke
+			if !passing(broke.Code) {
+				break
+			}
+		}
+	}
+	return why
+}
+
+func (r *region) noteFenced(now time.Time) { r.fencedAt.Store(&now) }
+
+func (r *region) fenced(now time.Time) bool {
+	at := r.fencedAt.Load()
+	return at != nil && now.Sub(*at) < fenceMemory
+}
+
+// doubtRoutes has the routes fetched again soon.
+func (r *region) doubtRoutes() {
+	select {
+	case r.doubted <- struct{}{}:
+	default:
+	}
+}
+
+func (r *region) followRoutes() {
+	ctx, view := r.cluster.ctx, &Client{cluster: r.cluster, pin: r.name}
+	request := &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}
+	for ctx.Err() == nil {
+		if result, err := view.do(ctx, Call{Request: request}); err == nil {
+			r.adopt(result.Response.GetRoutes())
+		}
+		sleep(ctx, routesGap)
+		select {
+		case <-ctx.Done():
+		case <-r.doubted:
+		case <-time.After(routesAge):
+		}
+	}
+}
+
+// adopt replaces the routes, keeping the connections to nodes that stay. The seeds always stay.
+func (r *region) adopt(told *pb.RoutesResponse) {
+	leaving := map[string]*node{}
+	for _, n := range r.routes.Load().nodes {
+		leaving[n.address] = n
+	}
+	next, staying := &routes{}, map[string]*node{}
+	keep := func(address string) *node {
+		if staying[address] == nil {
+			n := leaving[address]
+			if n == nil {
+				n = newNode(r, address)
+			}
+			delete(leaving, address)
+			staying[address], next.nodes = n, append(next.nodes, n)
+		}
+		return staying[address]
+	}
+	for _, address := range r.seeds {
+		keep(address)
+	}
+	for _, route := range told.GetShards() {
+		var copies []*node
+		for _, i := range route.Copies {
+			if int(i) < len(told.Nodes) && told.Nodes[i].Grpc != "" && !told.Nodes[i].Down {
+				copies = append(copies, keep(told.Nodes[i].Grpc))
+			}
+		}
+		next.shards = append(next.shards, copies)
+	}
+	// A node that its region thinks down may only be cut off from it, and may owe this client answers.
+	for _, member := range told.GetNodes() {
+		if member.Grpc != "" {
+			keep(member.Grpc)
+		}
+	}
+	r.routes.Store(next)
+	for _, n := range leaving {
+		n.retire()
+	}
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// traits is what may safely be done with a request.
+type traits struct {
+	writes bool
+	// repeatable: sending it twice does what sending it once does.
+	repeatable bool
+	// roams: it means the same in either region.
+	roams bool
+	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
+	patient bool
+}
+
+func traitsOf(r *pb.Request) traits {
+	t := traits{writes: r.Writes(), repeatable: true}
+	switch r.Body.(type) {
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant:
+		t.roams, t.patient = true, true
+	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
+		*pb.Request_ListTakeovers, *pb.Request_Status:
+		t.roams = true
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
+		t.repeatable = false
+	}
+	return t
+}
+
+// passing reports whether a refusal may go away by itself.
+func passing(code pb.Code) bool {
+	switch code {
+	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_FENCED,
+		pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_NOT_CAUGHT_UP:
+		return true
+	}
+	return false
+}
+
+// refused ends an attempt that failed, and either makes another or ends the call.
+func (k *call) refused(refusal *pb.Error) {
+	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
+	if k.once || !passing(refusal.Code) || k.unknown && !k.traits.repeatable || k.over() {
+		k.fail(refusal)
+		return
+	}
+	now := time.Now()
+	pause, again := k.plan(refusal.Code, now)
+	// An attempt that the deadline cuts short would only replace a refusal that says why with one that does not.
+	if !again || now.Add(pause+lastChance).After(k.deadline) {
+		k.fail(refusal)
+		return
+	}
+	time.AfterFunc(pause, k.dispatch)
+}
+
+const (
+	shortestPause   = 4 * time.Millisecond
+	longestPause    = time.Second
+	overloadedPause = 200 * time.Millisecond
+	lastChance      = 20 * time.Millisecond
+	// attemptsPerRegion are made in a region that is merely unavailable before the other is tried.
+	attemptsPerRegion = 3
+)
+
+// plan chooses the region of the next attempt and the pause before it.
+//
+// The pause is a fifth of the call's age. A short fault therefore costs little more than its own
+// length, while the calls that pile up in a long one ask ever less often.
+func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again bool) {
+	pause = min(max(now.Sub(k.started)/5, shortestPause), longestPause)
+	other := k.elsewhere()
+	switch code {
+	case pb.Code_CODE_OVERLOADED:
+		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
+	case pb.Code_CODE_UNAVAILABLE:
+		k.region.doubtRoutes()
+		if k.attempts == 0 || k.attempts%attemptsPerRegion != 0 {
+			other = nil
+		}
+	case pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE:
+		if code == pb.Code_CODE_FENCED {
+			k.region.noteFenced(now)
+		}
+		if !k.traits.patient && (other == nil || k.attempts > 1) {
+			return 0, false
+		}
+	}
+	if other != nil {
+		k.region = other
+	}
+	return jitter(pause), true
+}
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// unsent takes back a call that a node never sent. Even a call that is made only once may go on.
+func (k *call) unsent(refusal *pb.Error) {
+	if k.once && refusal.Code == pb.Code_CODE_UNAVAILABLE && time.Now().Before(k.deadline) {
+		time.AfterFunc(shortestPause, k.dispatch)
+		return
+	}
+	k.refused(refusal)
+}
+
+// retryBudget keeps retries of shed calls to a tenth of the calls that succeed, so that they cannot
+// deepen an overload. It counts the debt, so that its zero value is a full budget.
+type retryBudget struct{ debt atomic.Int64 }
+
+const (
+	creditPerAnswer = 1
+	creditPerTick   = 5 // twenty retries a second, even if nothing succeeds
+	costOfRetry     = 10
+	greatestDebt    = 500 * costOfRetry
+)
+
+func (b *retryBudget) earn(credit int64) {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-credit)
+	}
+}
+
+func (b *retryBudget) spend() bool {
+	if b.debt.Load() >= greatestDebt {
+		return false
+	}
+	b.debt.Add(costOfRetry)
+	return true
+}

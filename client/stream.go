@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// sendGap is the least time between two batches to a busy node. A packet costs a node far more
+	// than a request in it does.
+	sendGap = time.Millisecond
+	// A batch takes no further request once it has either.
+	batchBytes    = 1 << 20
+	batchRequests = 1024
+
+	// A fixed window also turns off gRPC's pings for measuring the link, which are packets too.
+	windowBytes = 16 << 20
+	bufferBytes = 128 << 10
+
+	helloTimeout   = 5 * time.Second
+	shortestRedial = 50 * time.Millisecond
+	longestRedial  = time.Second
+)
+
+// start keeps a connection to the node until the returned function is called.
+func (n *node) start() (stop func()) {
+	ctx, cancel := context.WithCancel(n.region.cluster.ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for pause := shortestRedial; ; pause = min(2*pause, longestRedial) {
+			err := n.connect(ctx)
+			if n.broke.Load() == nil {
+				pause = shortestRedial
+				n.region.doubtRoutes()
+			}
+			// Set before the calls are taken back, so that none can join them unseen.
+			refusal := n.refusalOf(err)
+			n.broke.Store(refusal)
+			n.takeBack(func(*call, bool) bool { return true }, func() *pb.Error { return refusal })
+			if !sleep(ctx, jitter(pause)) {
+				return
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}
+
+// refusalOf says why a connection ended. It is never the outcome of a call, which only the call knows.
+func (n *node) refusalOf(err error) *pb.Error {
+	ended := status.Convert(err)
+	for _, detail := range ended.Details() {
+		if refusal, ok := detail.(*pb.Error); ok {
+			return pb.Errorf(refusal.Code, "%s", refusal.Detail)
+		}
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached: %s", n.address, ended.Message())
+}
+
+// connect serves calls over one connection until it fails.
+func (n *node) connect(ctx context.Context) error {
+	config := n.region.cluster.config
+	security := insecure.NewCredentials()
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+n.address,
+		grpc.WithTransportCredentials(security), grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(bufferBytes), grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Proto{}), grpc.MaxCallRecvMsgSize(2*limits.MessageBytes)))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+
+	ctx, hangUp := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token))
+	defer hangUp()
+	n.mu.Lock()
+	n.hangUp = hangUp
+	n.mu.Unlock()
+	group, ctx := errgroup.WithContext(ctx)
+
+	impatience := time.AfterFunc(helloTimeout, hangUp)
+	stream, err := hello(ctx, conn)
+	impatience.Stop()
+	if err != nil {
+		return err
+	}
+	n.quiet.Store(0)
+	n.broke.Store(nil)
+	group.Go(func() error { return n.receive(stream) })
+	n.send(ctx, stream)
+	return group.Wait()
+}
+
+// hello opens a stream and pings. Calls wait for the answer, so that those refused by a frozen node
+// or for a bad token are known not to have been applied.
+func hello(ctx context.Context, conn *grpc.ClientConn) (pb.Homeport_ExchangeClient, error) {
+	stream, err := pb.NewHomeportClient(conn).Exchange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = stream.SendMsg(codec.Frame{}) // Recv tells why a stream failed.
+	_, err = stream.Recv()
+	return stream, err
+}
+
+func (n *node) receive(stream pb.Homeport_ExchangeClient) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		n.heard(batch.Responses)
+	}
+}
+
+// send writes batches until the stream fails. A caller who is alone never waits for the gap.
+func (n *node) send(ctx context.Context, stream pb.Homeport_ExchangeClient) {
+	var last time.Time
+	alone := true
+	for n.signal(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.wake:
+		}
+		if !alone || n.owed.Load() > 1 {
+			time.Sleep(sendGap - time.Since(last))
+		}
+		for more := true; more; {
+			var frame codec.Frame
+			var count int
+			if frame, count, more = n.nextBatch(); frame == nil {
+				break
+			}
+			last, alone = time.Now(), count <= 1
+			if stream.SendMsg(frame) != nil {
+				return
+			}
+		}
+	}
+}
+
+// nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch. The frame is
+// nil if there is nothing to send, and empty for a ping.
+func (n *node) nextBatch() (frame codec.Frame, count int, more bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ping {
+		n.ping = false
+		return codec.Frame{}, 0, true
+	}
+	size := 0
+	for count < min(len(n.queue), batchRequests) && size < batchBytes {
+		size += len(n.queue[count].encoded) + requestOverhead
+		count++
+	}
+	if count == 0 {
+		return nil, 0, false
+	}
+	frame = make(codec.Frame, 0, size)
+	for _, k := range n.queue[:count] {
+		n.lastID++
+		n.sent[n.lastID] = k
+		k.attempts++
+		frame = appendRequest(frame, k.encoded, n.lastID)
+	}
+	n.queue = slices.Delete(n.queue, 0, count)
+	return frame, count, len(n.queue) > 0
+}
+
+const (
+	requestsField   = 1 // of a RequestBatch
+	idField         = 1 // of a Request
+	requestOverhead = 16
+)
+
+// appendRequest adds a request to a batch. Of a field that occurs twice the last counts, so a
+// request is encoded once and each attempt appends its own id.
+func appendRequest(frame, encoded []byte, id uint64) []byte {
+	frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
+	frame = protowire.AppendVarint(frame, uint64(len(encoded)+protowire.SizeTag(idField)+protowire.SizeVarint(id)))
+	frame = append(frame, encoded...)
+	frame = protowire.AppendTag(frame, idField, protowire.VarintType)
+	return protowire.AppendVarint(frame, id)
+}
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

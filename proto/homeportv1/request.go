@@ -1,0 +1,32 @@
+package homeportv1
+
+// Tenant returns the tenant that a request names, or "" if it names none.
+func (r *Request) Tenant() string {
+	switch body := r.Body.(type) {
+	case *Request_Get:
+		return body.Get.GetTenant()
+	case *Request_Commit:
+		return body.Commit.GetTenant()
+	case *Request_List:
+		return body.List.GetTenant()
+	case *Request_CreateTenant:
+		return body.CreateTenant.GetTenant()
+	case *Request_GetTenant:
+		return body.GetTenant.GetTenant()
+	case *Request_ListStranded:
+		return body.ListStranded.GetTenant()
+	}
+	return ""
+}
+
+// Writes reports whether a request may change anything, so that its refusal has an outcome.
+func (r *Request) Writes() bool {
+	switch body := r.Body.(type) {
+	case *Request_Commit, *Request_CreateTenant, *Request_Resolve, *Request_Move, *Request_Failback,
+		*Request_Vouch, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential:
+		return true
+	case *Request_Failover:
+		return !body.Failover.GetDryRun()
+	}
+	return false
+}
