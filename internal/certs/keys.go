@@ -1,0 +1,79 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Keys is what one process proves itself with, and whom it trusts.
+type Keys struct {
+	Identity Identity
+
+	pair        tls.Certificate
+	authorities *x509.CertPool
+}
+
+// Load reads a folder that Issue wrote, or one laid out alike.
+func Load(dir string) (*Keys, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := ReadAuthorities(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	identity, err := IdentityOf(pair.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	return &Keys{Identity: identity, pair: pair, authorities: authorities}, nil
+}
+
+// ReadAuthorities reads the certificates to trust. There are two while one replaces the other.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return pool, nil
+}
+
+// Expiry is when the process's certificate ends.
+func (k *Keys) Expiry() time.Time { return k.pair.Leaf.NotAfter }
+
+// ForClients is the configuration of a listener for clients, who prove themselves with tokens.
+func (k *Keys) ForClients() *tls.Config {
+	return &tls.Config{Certificates: []tls.Certificate{k.pair}, MinVersion: tls.VersionTLS12}
+}
+
+// ForPeers is the configuration of either end of a connection between processes. It admits any
+// certificate that the authority signed; the caller then compares IdentityOf with what it expects.
+func (k *Keys) ForPeers() *tls.Config {
+	return &tls.Config{
+		Certificates:                []tls.Certificate{k.pair},
+		MinVersion:                  tls.VersionTLS13,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // skips the host name; VerifyConnection checks the chain
+		VerifyConnection:            k.verify,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // small records suit browsers; here each would cost a packet
+	}
+}
+
+func (k *Keys) verify(state tls.ConnectionState) error {
+	options := x509.VerifyOptions{Roots: k.authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := state.PeerCertificates[0].Verify(options)
+	return err
+}

@@ -1,0 +1,44 @@
+package process
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// frame is a message on the wire: a byte of topic, four of length (big-endian), and the body.
+type frame struct {
+	topic machine.Topic
+	body  []byte
+}
+
+const frameHeaderBytes = 5
+
+// weight is the memory that a frame holds while it is queued, so that empty ones are bounded too.
+func (f frame) weight() int { return len(f.body) + 64 }
+
+// writeFrame leaves any error for Flush to return.
+func writeFrame(w *bufio.Writer, f frame) {
+	header := append(w.AvailableBuffer(), byte(f.topic))
+	_, _ = w.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.body))))
+	_, _ = w.Write(f.body)
+}
+
+func readFrame(r *bufio.Reader) (frame, error) {
+	header, err := r.Peek(frameHeaderBytes)
+	if err != nil {
+		return frame{}, err
+	}
+	topic, length := machine.Topic(header[0]), binary.BigEndian.Uint32(header[1:])
+	if length > limits.MessageBytes {
+		return frame{}, refusal(fmt.Sprintf("a message of %d bytes is over the limit of %d", length, limits.MessageBytes))
+	}
+	_, _ = r.Discard(frameHeaderBytes)
+	f := frame{topic: topic, body: make([]byte, length)}
+	_, err = io.ReadFull(r, f.body)
+	return f, err
+}

@@ -1,0 +1,178 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A route takes no more messages while this much waits in it. What is urgent is small, and useless when late.
+const (
+	queueBytes        = 32 << 20
+	controlQueueBytes = 4 << 20
+)
+
+// route is the way to one peer on one lane: a queue, and a goroutine that empties it into the
+// newest connection with that peer, whichever end dialled. Whatever is queued while it writes goes
+// out in its next write, so batches grow with the load and an idle route adds no waiting.
+type route struct {
+	routeKey
+	transport *transport
+	ctx       context.Context
+	cancel    context.CancelFunc
+	wake      chan struct{}
+	used      atomic.Bool
+
+	mutex      sync.Mutex
+	queue      []frame
+	queued     int
+	connection *connection
+	// stopDial is set while this end dials, and greeting from when that dial has reached the peer.
+	stopDial context.CancelFunc
+	greeting bool
+}
+
+func newRoute(t *transport, key routeKey) *route {
+	r := &route{routeKey: key, transport: t, wake: make(chan struct{}, 1)}
+	r.ctx, r.cancel = context.WithCancel(t.ctx)
+	return r
+}
+
+func (r *route) send(f frame) {
+	limit := queueBytes
+	if r.lane == machine.LaneControl {
+		limit = controlQueueBytes
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.queued >= limit {
+		r.transport.metrics.topic(f.topic).dropped.Inc()
+		return
+	}
+	r.queue = append(r.queue, f)
+	r.queued += f.weight()
+	signal(r.wake)
+}
+
+func (r *route) run() {
+	// Closing the connection is also what ends a write that is stuck.
+	context.AfterFunc(r.ctx, func() {
+		if c := r.current(); c != nil {
+			c.close()
+		}
+	})
+	var frames []frame
+	for range r.wakings {
+		c := r.current()
+		if c == nil {
+			c = r.connect()
+		}
+		r.mutex.Lock()
+		frames, r.queue, r.queued = r.queue, frames[:0], 0
+		r.mutex.Unlock()
+
+		// A write that failed may have arrived in part, so it is never repeated.
+		sent := c != nil && c.send(frames) == nil
+		for _, f := range frames {
+			r.transport.metrics.topic(f.topic).count(f, sent)
+		}
+		clear(frames)
+	}
+}
+
+// wakings yields each time that there is something to send, until the route ends.
+func (r *route) wakings(yield func() bool) {
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.wake:
+		}
+		r.mutex.Lock()
+		waiting := len(r.queue) > 0
+		r.mutex.Unlock()
+		if waiting && !yield() {
+			return
+		}
+	}
+}
+
+// current returns the route's connection, if it has one that is open.
+func (r *route) current() *connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.connection != nil && r.connection.closed.Load() {
+		r.connection = nil
+	}
+	return r.connection
+}
+
+// connect dials, until that succeeds, fails, or is overtaken by the peer's own dial.
+func (r *route) connect() *connection {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	r.setDial(cancel, false)
+	defer r.setDial(nil, false)
+	if c := r.current(); c != nil {
+		return c
+	}
+
+	t := r.transport
+	socket, err := t.dial(ctx, r.peer)
+	if err != nil {
+		t.failed(r.peer.Address, err)
+		return r.current()
+	}
+	r.setDial(cancel, true)
+	c := t.newConnection(socket)
+	abandon := context.AfterFunc(ctx, c.close)
+	err = t.greet(c, r.routeKey)
+	if abandon() && err == nil {
+		r.adopt(c)
+		t.running.Go(c.receive)
+		return c
+	}
+	c.close()
+	r.setDial(cancel, false)
+	t.failed(r.peer.Address, err)
+	// If the dials crossed, the peer's is about to arrive. If not, there is no hurry to fail again.
+	if _, refused := errors.AsType[refusal](err); refused || errors.Is(err, errCrossed) {
+		sleep(ctx, dialRound)
+	} else {
+		sleep(ctx, dialGap)
+	}
+	return r.current()
+}
+
+func (r *route) setDial(stop context.CancelFunc, greeting bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stopDial, r.greeting = stop, greeting
+}
+
+// crossed reports whether a connection from the peer should give way to the one that this end is
+// opening. When both ends dial at once, the lower address wins.
+func (r *route) crossed() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.greeting && r.transport.self.Address < r.peer.Address
+}
+
+// adopt makes c the route's connection. A peer dials only when it has none, so any older one is dead.
+func (r *route) adopt(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.connection != nil {
+		r.connection.close()
+	}
+	r.connection, c.route = c, r
+	if r.stopDial != nil {
+		r.stopDial()
+	}
+	if r.ctx.Err() != nil {
+		c.close()
+	}
+}

@@ -1,0 +1,72 @@
+package process
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// keptWorkers is how many goroutines wait for more work once done. A new one must grow its stack to
+// the depth of a call into Pebble, copying it several times on the way.
+const keptWorkers = 8
+
+// workers runs what would block the loop. A job never waits for a worker.
+type workers struct {
+	loop *loop
+	jobs chan func()
+	idle atomic.Int32
+	all  sync.WaitGroup
+}
+
+func newWorkers(l *loop) *workers { return &workers{loop: l, jobs: make(chan func())} }
+
+func (w *workers) Go(work, done func()) {
+	w.start(func() {
+		work()
+		w.loop.Post(done)
+	})
+}
+
+func (w *workers) Each(n int, f func(int)) {
+	var taken atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(n)
+	help := func() {
+		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {
+			f(i)
+			unfinished.Done()
+		}
+	}
+	// The caller works too, and waits for calls, not for helpers: one that gets no core delays nobody.
+	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+		w.start(help)
+	}
+	help()
+	unfinished.Wait()
+}
+
+func (w *workers) start(job func()) {
+	w.all.Add(1)
+	select {
+	case w.jobs <- job:
+	default:
+		go w.work(job)
+	}
+}
+
+func (w *workers) work(job func()) {
+	for job != nil {
+		job()
+		w.all.Done()
+		job = nil
+		if w.idle.Add(1) <= keptWorkers {
+			job = <-w.jobs
+		}
+		w.idle.Add(-1)
+	}
+}
+
+func (w *workers) stop() {
+	w.all.Wait()
+	close(w.jobs)
+}
