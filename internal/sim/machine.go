@@ -12,11 +12,16 @@ import (
 type Machine struct {
 	// Failure is what the process passed to Fail, if it did.
 	Failure error
+	// Slowness is the longest that work off the loop takes, such as an fsync.
+	Slowness time.Duration
+	// WallError is how far the calendar is wrong, on top of the error that every life starts with.
+	WallError time.Duration
 
 	world    *World
 	self     machine.Sender
 	origin   machine.Instant
 	rate     float64
+	log      *slog.Logger
 	handlers map[machine.Topic]func(machine.Sender, []byte)
 	arrivals map[connection]time.Duration
 	dead     bool
@@ -25,7 +30,7 @@ type Machine struct {
 }
 
 type connection struct {
-	to   machine.Peer
+	to   *Machine
 	lane machine.Lane
 }
 
@@ -39,6 +44,7 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		old.Kill()
 	}
 	m := &Machine{
+		Slowness: time.Millisecond,
 		world:    w,
 		self:     machine.Sender{Peer: at, Name: name, Life: w.Rand.Uint64() | 1},
 		origin:   machine.Instant(w.Between(time.Hour, 1000*time.Hour)),
@@ -46,6 +52,7 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		handlers: map[machine.Topic]func(machine.Sender, []byte){},
 		arrivals: map[connection]time.Duration{},
 	}
+	m.log = slog.New(stamper{world: w}).With("node", name)
 	w.machines[at] = m
 	return m
 }
@@ -68,6 +75,9 @@ func (m *Machine) Resume() {
 	}
 }
 
+// Reconnect breaks the machine's connections: what it sends from now on may overtake what is on its way.
+func (m *Machine) Reconnect() { clear(m.arrivals) }
+
 func (m *Machine) run(f func()) {
 	switch {
 	case m.dead:
@@ -85,7 +95,7 @@ func (m *Machine) run(f func()) {
 	}
 }
 
-func (m *Machine) schedule(d time.Duration, f func()) { m.world.After(d, func() { m.run(f) }) }
+func (m *Machine) schedule(d time.Duration, f func()) { m.world.schedule(d, m, f) }
 
 // Self implements machine.Machine, as do the methods below.
 func (m *Machine) Self() machine.Sender { return m.self }
@@ -94,23 +104,23 @@ func (m *Machine) Now() machine.Instant {
 	return m.origin.Add(time.Duration(float64(m.world.now) * m.rate))
 }
 
-func (m *Machine) Wall() time.Time { return time.Unix(1_700_000_000, int64(m.Now())) }
-func (m *Machine) Random() uint64  { return m.world.Rand.Uint64() }
-
-func (m *Machine) Log() *slog.Logger {
-	return slog.New(m.world.Logs).With("at", m.world.now, "node", m.self.Name)
-}
+func (m *Machine) Wall() time.Time   { return time.Unix(1_700_000_000, int64(m.Now().Add(m.WallError))) }
+func (m *Machine) Random() uint64    { return m.world.Rand.Uint64() }
+func (m *Machine) Log() *slog.Logger { return m.log }
 
 func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	w := m.world
 	if !topic.Allowed(m.self.Site, to.Site) {
 		panic("sim: a topic was sent where it is not allowed")
 	}
+	if w.Sent != nil {
+		w.Sent(m.self, to, topic, body)
+	}
 	target := w.machines[to]
 	if target == nil || m.dead || to != m.self.Peer && w.Blocked != nil && w.Blocked(m.self.Peer, to) {
 		return
 	}
-	c := connection{to, topic.Lane()}
+	c := connection{target, topic.Lane()}
 	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, to))
 	target.schedule(m.arrivals[c]-w.now, func() {
 		if receive := target.handlers[topic]; receive != nil {
@@ -129,7 +139,7 @@ func (m *Machine) Post(f func())                   { m.schedule(0, f) }
 
 // Go lets time pass before the work and after it, so that a crash can fall on either side.
 func (m *Machine) Go(work, done func()) {
-	m.schedule(m.world.Between(0, time.Millisecond), func() {
+	m.schedule(m.world.Between(0, m.Slowness), func() {
 		work()
 		m.schedule(m.world.Between(0, 200*time.Microsecond), done)
 	})

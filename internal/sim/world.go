@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"container/heap"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -19,6 +18,8 @@ type World struct {
 	Blocked func(from, to machine.Peer) bool
 	// Delay says how long a message takes. By default the sites are 70 ms of round trip apart.
 	Delay func(from, to machine.Peer) time.Duration
+	// Sent, if set, sees every message, lost or not.
+	Sent func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte)
 	// Logs receives what the machines log. By default nothing does.
 	Logs slog.Handler
 
@@ -53,9 +54,11 @@ func (w *World) Between(least, most time.Duration) time.Duration {
 }
 
 // After runs f once d has passed, outside any machine.
-func (w *World) After(d time.Duration, f func()) {
+func (w *World) After(d time.Duration, f func()) { w.schedule(d, nil, f) }
+
+func (w *World) schedule(d time.Duration, on *Machine, f func()) {
 	w.sequence++
-	heap.Push(&w.events, event{at: w.now + max(d, 0), sequence: w.sequence, run: f})
+	w.events.push(event{at: w.now + max(d, 0), sequence: w.sequence, on: on, run: f})
 }
 
 // Run lets d pass.
@@ -69,29 +72,13 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 			w.now = end
 			return false
 		}
-		e := heap.Pop(&w.events).(event)
+		e := w.events.pop()
 		w.now = e.at
-		e.run()
+		if e.on != nil {
+			e.on.run(e.run)
+		} else {
+			e.run()
+		}
 	}
 	return true
-}
-
-type event struct {
-	at       time.Duration
-	sequence uint64
-	run      func()
-}
-
-type events []event
-
-func (h events) Len() int      { return len(h) }
-func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h events) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].sequence < h[j].sequence
-}
-func (h *events) Push(e any) { *h = append(*h, e.(event)) }
-func (h *events) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
