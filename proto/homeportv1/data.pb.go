@@ -182,8 +182,10 @@ type Error struct {
 	// The current epoch and owner, with CODE_STALE_EPOCH.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner Region `protobuf:"varint,5,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
-	// With CODE_NOT_FOUND from a get: the prefix of the tenant's order that lacks the record.
+	// With CODE_NOT_FOUND from a get: the prefix of the tenant's order that lacks the record,
+	// as a token and, with `epoch`, as its last sequence number.
 	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	Seq           uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Error) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Error) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
 }
 
 type Tenant struct {
@@ -867,8 +876,9 @@ type GetResponse struct {
 	Etag  string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
 	// Names the prefix of the tenant's order that was read.
 	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// The last sequence number of that prefix.
+	// The last sequence number of that prefix, and the tenant's epoch there.
 	Seq           uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +937,13 @@ func (x *GetResponse) GetToken() string {
 func (x *GetResponse) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *GetResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1629,14 +1646,15 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xc6\x01\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xd8\x01\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
 	"\x0foutcome_unknown\x18\x03 \x01(\bR\x0eoutcomeUnknown\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\tR\x05token\"\xcc\x01\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
+	"\x03seq\x18\a \x01(\x04R\x03seq\"\xcc\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -1679,12 +1697,13 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"_\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"u\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"\x9a\x01\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x9a\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
