@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/history"
+)
+
+func checkCommand() *cobra.Command {
+	var tenant string
+	cmd := &cobra.Command{
+		Use:   "check HISTORY",
+		Short: "Judge a recorded history against the promises",
+		Long: `Check judges a record of what clients sent and got back against each of the promises P1 to P6,
+and prints the least evidence for each violation. "homeport record" makes such a record.`,
+		Example: `  homeport check history.jsonl
+  homeport check history.jsonl --show shop-3    # every call to one tenant, and every fault`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			h, err := history.Read(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			if cmd.Flags().Changed("show") {
+				return h.Show(cmd.OutOrStdout(), tenant)
+			}
+			return printVerdict(cmd.OutOrStdout(), history.Check(h))
+		},
+	}
+	cmd.Flags().StringVar(&tenant, "show", "", `instead of judging, list this tenant's calls ("" for the calls that name none)`)
+	return cmd
+}
+
+func printVerdict(out io.Writer, report *history.Report) error {
+	fmt.Fprintln(out, report)
+	for i, name := range []string{"Saved", "One writer", "One order", "Cuts", "Convergence", "Faults cost only time"} {
+		promise, verdict := fmt.Sprintf("P%d", i+1), "no violation"
+		if !report.Holds(promise) {
+			verdict = "BROKEN"
+		}
+		fmt.Fprintf(out, "%s %-22s %s\n", promise, name, verdict)
+	}
+	if err := report.Err(); err != nil {
+		fmt.Fprintf(out, "\n%v\n\n", err)
+		return errors.New("the history does not show that the promises held")
+	}
+	return nil
+}

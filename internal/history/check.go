@@ -1,0 +1,144 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// checker holds what is known of the whole cluster. A tenant holds the rest.
+type checker struct {
+	*Report
+	calls   []*Call  // by start
+	faults  []*Fault // by start
+	final   [2]*finalState
+	tenants map[string]*tenant
+	tokens  map[string]*write // of acknowledged and stranded writes
+	// lossReported says that some takeover has a loss window.
+	lossReported bool
+}
+
+// Check judges a history that ends with the observations of Observe. It does not change it.
+func Check(h *History) *Report {
+	c := &checker{
+		Report:  &Report{Broken: map[Rule]int{}, Calls: len(h.Calls), Faults: len(h.Faults)},
+		calls:   slices.Clone(h.Calls),
+		faults:  slices.Clone(h.Faults),
+		tenants: map[string]*tenant{},
+		tokens:  map[string]*write{},
+	}
+	slices.SortStableFunc(c.calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(c.faults, func(a, b *Fault) int { return cmp.Compare(a.Start, b.Start) })
+	if !c.gatherFinalStates() {
+		return c.Report
+	}
+	c.checkConvergence()
+	c.checkLogs()
+	c.checkTakeovers()
+	c.checkCuts()
+
+	c.sortByTenant()
+	names := slices.Sorted(maps.Keys(c.tenants))
+	for _, name := range names {
+		c.tenants[name].buildOrder()
+	}
+	for _, name := range names {
+		t := c.tenants[name]
+		t.checkWrites()
+		t.checkLedger()
+		t.checkFencing()
+		t.checkReads()
+		t.checkLinearizable()
+	}
+	c.checkCreations(names)
+	c.Tenants = len(names)
+	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
+	return c.Report
+}
+
+// sortByTenant hands each tenant its calls and its part of the final state.
+func (c *checker) sortByTenant() {
+	final := c.final[0]
+	for _, info := range final.tenants {
+		c.tenant(info.Name).info = info
+	}
+	tenantOfItem := map[string]*tenant{}
+	for _, item := range final.ledger {
+		t := c.tenant(item.Tenant)
+		t.ledger = append(t.ledger, item)
+		tenantOfItem[item.Id] = t
+	}
+	for _, name := range c.logNames() {
+		for _, entry := range c.mergedLog(name) {
+			if entry.Kind == "write" {
+				t := c.tenant(entry.Tenant)
+				t.logged = append(t.logged, entry)
+			}
+		}
+	}
+	for _, call := range c.calls {
+		if name := call.Tenant(); name != "" {
+			t := c.tenant(name)
+			t.calls = append(t.calls, call)
+		} else if resolve := call.Request.GetResolve(); resolve != nil {
+			if t := tenantOfItem[resolve.Id]; t != nil {
+				t.resolves[resolve.Id] = append(t.resolves[resolve.Id], call)
+			} else if call.OK() && !c.disksLostSince(call.Start) {
+				c.violate(ruleLedger, "an item that was resolved has left the ledger", call)
+			}
+		}
+	}
+}
+
+func (c *checker) tenant(name string) *tenant {
+	if c.tenants[name] == nil {
+		c.tenants[name] = &tenant{checker: c, name: name, resolves: map[string][]*Call{}}
+	}
+	return c.tenants[name]
+}
+
+// checkCreations counts the tenants that were created and are gone against what the takeovers admit.
+func (c *checker) checkCreations(names []string) {
+	var gone []any
+	for _, name := range names {
+		t := c.tenants[name]
+		i := slices.IndexFunc(t.calls, func(call *Call) bool { return call.Response.GetCreateTenant() != nil })
+		if t.info == nil && i >= 0 && !(c.lossReported && c.disksLostSince(t.calls[i].Start)) {
+			gone = append(gone, t.calls[i])
+		}
+	}
+	var undone uint64
+	for _, takeover := range c.final[0].takeovers {
+		undone += takeover.UndoneCreations
+	}
+	if uint64(len(gone)) > undone {
+		c.violate(ruleTenantKept, "more tenants are gone than the takeovers report undone", gone[:undone+1]...)
+	}
+}
+
+// during returns a fault of the kind that was in force at some time from start to end, or nil.
+func (c *checker) during(kind string, start, end time.Duration) *Fault {
+	for _, f := range c.faults {
+		if f.Kind == kind && f.overlaps(start, end) {
+			return f
+		}
+	}
+	return nil
+}
+
+const forever = time.Duration(1<<63 - 1)
+
+// disksLostSince reports whether what either region held at that time may have been lost.
+func (c *checker) disksLostSince(at time.Duration) bool {
+	return c.during(LostDisks, at, forever) != nil
+}
+
+// disksLostIn is disksLostSince for one region.
+func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
+		return f.Kind == LostDisks && f.Target == region.Name() && f.overlaps(at, forever)
+	})
+}

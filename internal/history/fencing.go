@@ -1,0 +1,85 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// checkFencing judges P2. An acknowledgement under an epoch proves that the epoch had begun, so
+// nothing sent after it may be acknowledged under a lower one. What was sent before it may: a
+// client cannot tell a late answer from a slow network.
+func (t *tenant) checkFencing() {
+	began := t.firstAckByEpoch()
+	epochs := slices.Sorted(maps.Keys(began))
+	fenced := func(w *write, ack *Call, sent time.Duration) {
+		i := slices.IndexFunc(epochs, func(e uint64) bool { return e > w.epoch && began[e].End < sent })
+		switch {
+		case i < 0:
+		case t.during(FalseWord, sent, ack.End) != nil:
+			t.Excused++
+		default:
+			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]], ack, w)
+		}
+	}
+	for _, w := range t.writes {
+		for _, ack := range w.acks {
+			if w.fate == survived {
+				fenced(w, ack, w.sent) // its answer may be repeated under any later epoch
+			} else {
+				fenced(w, ack, ack.Start)
+			}
+		}
+		t.checkEpochHeader(w)
+	}
+	for _, call := range t.calls {
+		t.checkOwnerNamed(call)
+	}
+	if t.info != nil && t.info.Owner != writerOf(t.info.Epoch) {
+		t.violate(ruleOneWriter, "a tenant's owner does not match its epoch", t.info)
+	}
+}
+
+func (t *tenant) firstAckByEpoch() map[uint64]*Call {
+	began := map[uint64]*Call{}
+	for _, w := range t.writes {
+		// A branch from the very start may be of a creation that was undone, and the tenant created
+		// again need not know of its epoch.
+		if w.line != t.trunk && w.line.fork == 0 || t.doubtful(w.line) {
+			continue
+		}
+		if ack := w.firstAck(); ack != nil && (began[w.epoch] == nil || ack.End < began[w.epoch].End) {
+			began[w.epoch] = ack
+		}
+	}
+	return began
+}
+
+func (t *tenant) checkEpochHeader(w *write) {
+	if w.intent == nil {
+		return
+	}
+	causes := w.intent.causes()
+	allows := func(c *Call) bool {
+		epoch := c.Request.GetCommit().GetEpoch()
+		return epoch == 0 || epoch == w.epoch
+	}
+	if len(causes) > 0 && !slices.ContainsFunc(causes, allows) {
+		t.violate(ruleEpochHeader, "a write was applied under another epoch than it named", causes[0], w)
+	}
+}
+
+// checkOwnerNamed judges the answers that name an epoch and its owner.
+func (t *tenant) checkOwnerNamed(call *Call) {
+	if info := call.Response.GetTenant(); info != nil && info.Owner != writerOf(info.Epoch) {
+		t.violate(ruleOneWriter, "a tenant's owner does not match its epoch", call)
+	}
+	if call.Code() == pb.Code_CODE_STALE_EPOCH {
+		refusal, named := call.Response.GetError(), call.Request.GetCommit().GetEpoch()
+		if named == 0 || named == refusal.Epoch || refusal.Owner != writerOf(refusal.Epoch) {
+			t.violate(ruleEpochHeader, "a refusal for a stale epoch contradicts itself", call)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// intent is one write as a client meant it: all attempts with one idempotency key and one
+// content, or a single attempt with no key. At most one write may survive of it.
+type intent struct {
+	key      string
+	attempts []*Call // by start
+	replays  []*Call // of its stranded writes
+	writes   []*write
+}
+
+func (in *intent) survivor() *write {
+	if i := slices.IndexFunc(in.writes, func(w *write) bool { return w.fate == survived }); i >= 0 {
+		return in.writes[i]
+	}
+	return nil
+}
+
+// causes returns the calls that may have been applied, replays included.
+func (in *intent) causes() []*Call {
+	return slices.DeleteFunc(slices.Concat(in.attempts, in.replays), (*Call).NotApplied)
+}
+
+// open reports whether the intent can account for a write that no acknowledgement names.
+func (in *intent) open() bool {
+	return slices.ContainsFunc(in.causes(), func(c *Call) bool { return c.Response.GetCommit() == nil })
+}
+
+// matchIntents says who asked for each write. An acknowledgement or the ledger's key settles it.
+// Otherwise the content does, unless it is not unique, as with deletes.
+func (t *tenant) matchIntents() {
+	byContent, byCall := t.gatherIntents()
+	var unmatched []*write
+	for _, w := range t.writes { // the ledger's come first, so that replays are known in time
+		candidates := byContent[contentOf(w.ops)]
+		if len(w.acks) > 0 {
+			candidates = []*intent{byCall[w.acks[0]]}
+		} else if w.item != nil {
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(in *intent) bool { return in.key != w.item.IdempotencyKey })
+		}
+		if len(candidates) != 1 {
+			unmatched = append(unmatched, w)
+			continue
+		}
+		w.intent = candidates[0]
+		w.intent.writes = append(w.intent.writes, w)
+		w.intent.replays = append(w.intent.replays, t.replaysOf(w)...)
+	}
+	for _, w := range t.writes {
+		if w.intent != nil {
+			t.checkAsked(w, w.intent.causes(), w.intent.attempts)
+		}
+	}
+	t.checkUnmatched(unmatched, byContent)
+}
+
+func (t *tenant) gatherIntents() (byContent map[string][]*intent, byCall map[*Call]*intent) {
+	byContent, byCall = map[string][]*intent{}, map[*Call]*intent{}
+	keyed := map[[2]string]*intent{}
+	for _, call := range t.calls {
+		commit := call.Request.GetCommit()
+		if commit == nil {
+			continue
+		}
+		content := contentOf(commit.Ops)
+		in := keyed[[2]string{commit.IdempotencyKey, content}]
+		if in == nil || commit.IdempotencyKey == "" {
+			in = &intent{key: commit.IdempotencyKey}
+			keyed[[2]string{in.key, content}] = in
+			t.intents = append(t.intents, in)
+			byContent[content] = append(byContent[content], in)
+		}
+		in.attempts = append(in.attempts, call)
+		byCall[call] = in
+	}
+	return byContent, byCall
+}
+
+func (t *tenant) replaysOf(w *write) []*Call {
+	if w.item == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.resolves[w.item.Id]), func(c *Call) bool {
+		return c.Request.GetResolve().Discard || c.NotApplied()
+	})
+}
+
+// checkUnmatched judges by counting the writes that several intents could account for.
+func (t *tenant) checkUnmatched(unmatched []*write, byContent map[string][]*intent) {
+	type pool struct {
+		causes []*Call
+		spare  int // how many more writes may survive
+	}
+	pools := map[string]*pool{}
+	for _, w := range unmatched {
+		content := contentOf(w.ops)
+		if pools[content] == nil {
+			pools[content] = &pool{}
+			for _, in := range byContent[content] {
+				if in.open() {
+					pools[content].causes = append(pools[content].causes, in.causes()...)
+					if in.survivor() == nil {
+						pools[content].spare++
+					}
+				}
+			}
+		}
+		p := pools[content]
+		p.causes = append(p.causes, t.replaysOf(w)...)
+		var attempts []*Call
+		if candidates := byContent[content]; len(p.causes) == 0 && len(candidates) > 0 {
+			attempts = candidates[len(candidates)-1].attempts
+		}
+		t.checkAsked(w, p.causes, attempts)
+		if w.fate == survived && len(p.causes) > 0 {
+			if p.spare--; p.spare < 0 {
+				t.violate(ruleOnce, "a write survived more often than it was asked for", w)
+			}
+		}
+	}
+}
+
+// farWriteLife is how long after it was sent a write may still be applied in the other region.
+const farWriteLife = time.Second
+
+// checkAsked requires some call to account for a write, and works out when it was sent.
+func (t *tenant) checkAsked(w *write, causes, attempts []*Call) {
+	w.sent = forever
+	for _, call := range causes {
+		if call.Region == writerOf(w.epoch) || !t.sentIntoCut(call) {
+			w.sent = min(w.sent, call.Start)
+		}
+	}
+	if w.sent != forever {
+		return
+	}
+	w.sent = 0
+	evidence := []any{w}
+	for _, call := range attempts {
+		evidence = append(evidence, call)
+	}
+	switch {
+	case len(causes) > 0:
+		t.violate(ruleNotQueued, "a far write crossed a link that was cut", w, causes[0], t.during(Cut, causes[0].Start, causes[0].Start))
+	case len(attempts) > 0:
+		t.violate(ruleNotQueued, "a write was applied, though every attempt was answered not_applied", evidence...)
+	default:
+		t.violate(ruleAsked, fmt.Sprintf("no client sent this write%s", optional("key", w.item.GetIdempotencyKey())), w)
+	}
+}
+
+// sentIntoCut reports whether the link was cut for as long as a far write could have lived.
+func (t *tenant) sentIntoCut(call *Call) bool {
+	return slices.ContainsFunc(t.faults, func(f *Fault) bool {
+		return f.Kind == Cut && f.Start <= call.Start && (f.End == 0 || call.End+farWriteLife <= f.End)
+	})
+}
+
+func (in *intent) commit() *pb.CommitRequest { return in.attempts[0].Request.GetCommit() }

@@ -1,0 +1,175 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Ask sends one request to any node of a region and returns the finished call.
+type Ask func(pb.Region, *pb.Request) *Call
+
+const pageItems = 1000
+
+// AtRest returns nil once both regions serve under one term, have nothing left to exchange, and
+// have equal digests. Otherwise it says what is missing. Poll it after the load and faults end.
+func AtRest(ask Ask) error {
+	var terms [2]uint64
+	var digests [2]string
+	for i, region := range regions {
+		call := ask(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}})
+		status := call.Response.GetStatus()
+		if !resting(status) {
+			return fmt.Errorf("not at rest: %v", call)
+		}
+		terms[i] = status.Term
+	}
+	for i, region := range regions {
+		call := ask(region, digestRequest())
+		if !call.OK() {
+			return fmt.Errorf("not at rest: %v", call)
+		}
+		digests[i] = call.Response.GetDigest().GetDigest()
+	}
+	if terms[0] != terms[1] || digests[0] != digests[1] {
+		return fmt.Errorf("not at rest: the terms are %v and the digests %v", terms, digests)
+	}
+	return nil
+}
+
+func resting(s *pb.StatusResponse) bool {
+	unsettled := func(shard *pb.ShardStatus) bool { return shard.State != "serving" || !shard.Settled }
+	return s.GetState() == "serving" && !s.Deposed.Valid() && s.ShardsSilent == 0 &&
+		s.Link.GetUp() && s.Link.GetBacklogEvents() == 0 && !slices.ContainsFunc(s.Shards, unsettled)
+}
+
+func digestRequest() *pb.Request {
+	return &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+}
+
+// Observe adds the final observations that Check needs, from both regions: tenants, records, logs,
+// ledger, takeovers, what the tokens of acknowledged writes now say, and digests. The cluster must
+// be at rest. If it fails it adds nothing, and may be called again.
+func (h *History) Observe(ask Ask) error {
+	var calls []*Call
+	for _, region := range regions {
+		o := observer{ask: ask, region: region, logged: map[slot]string{}}
+		o.tenants()
+		o.logs()
+		o.ledger()
+		o.do(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+		o.tokens(h.Calls)
+		o.do(digestRequest())
+		if o.err != nil {
+			return o.err
+		}
+		calls = append(calls, o.calls...)
+	}
+	h.Calls = append(h.Calls, calls...)
+	return nil
+}
+
+// An observer reads one region. After its first error it asks nothing and sees empty pages.
+type observer struct {
+	ask    Ask
+	region pb.Region
+	calls  []*Call
+	logged map[slot]string // the content of each surviving write
+	err    error
+}
+
+func (o *observer) do(request *pb.Request, answers ...pb.Code) *pb.Response {
+	if o.err != nil {
+		return nil
+	}
+	call := o.ask(o.region, request)
+	if !call.OK() && !slices.Contains(answers, call.Code()) {
+		o.err = fmt.Errorf("a final observation failed: %v", call)
+		return nil
+	}
+	call.Final = true
+	o.calls = append(o.calls, call)
+	return call.Response
+}
+
+// pages calls read with each cursor in turn.
+func pages(read func(cursor string) (next string)) {
+	for cursor := read(""); cursor != ""; {
+		cursor = read(cursor)
+	}
+}
+
+func (o *observer) tenants() {
+	pages(func(cursor string) string {
+		request := &pb.ListTenantsRequest{Cursor: cursor, Limit: pageItems}
+		page := o.do(&pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}}).GetListTenants()
+		for _, tenant := range page.GetItems() {
+			o.records(tenant.Name)
+		}
+		return page.GetNext()
+	})
+}
+
+func (o *observer) records(tenant string) {
+	pages(func(cursor string) string {
+		request := &pb.ListRequest{Tenant: tenant, Cursor: cursor, Limit: pageItems}
+		return o.do(&pb.Request{Body: &pb.Request_List{List: request}}).GetList().GetNext()
+	})
+}
+
+func (o *observer) ledger() {
+	pages(func(cursor string) string {
+		request := &pb.ListStrandedRequest{Cursor: cursor, Limit: pageItems}
+		return o.do(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}}).GetListStranded().GetNext()
+	})
+}
+
+func (o *observer) logs() {
+	status := o.do(&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+	for shard := range status.GetShardCount() {
+		for _, origin := range regions {
+			o.log(origin, shard)
+		}
+	}
+}
+
+func (o *observer) log(origin pb.Region, shard uint32) {
+	for after := (*uint64)(nil); ; {
+		request := &pb.ReadLogRequest{Origin: origin, Shard: shard, After: after, Limit: pageItems}
+		entries := o.do(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}).GetReadLog().GetItems()
+		if len(entries) == 0 {
+			return
+		}
+		for _, entry := range entries {
+			if entry.Kind == "write" && !entry.Stranded {
+				o.logged[slot{entry.Tenant, entry.Epoch, entry.Seq}] = contentOf(entry.Ops)
+			}
+		}
+		after = &entries[len(entries)-1].Offset
+	}
+}
+
+// tokens presents the token of every acknowledged write that the logs do not show as surviving,
+// and of each tenant's last.
+func (o *observer) tokens(calls []*Call) {
+	probes, last := map[string]*Call{}, map[string]*Call{}
+	for _, call := range calls {
+		if ack := call.Response.GetCommit(); ack != nil {
+			last[call.Tenant()] = call
+			if o.logged[slot{call.Tenant(), ack.Epoch, ack.Seq}] != contentOf(call.Request.GetCommit().Ops) {
+				probes[ack.Token] = call
+			}
+		}
+	}
+	for _, call := range last {
+		probes[call.Response.GetCommit().Token] = call
+	}
+	for _, token := range slices.Sorted(maps.Keys(probes)) {
+		commit := probes[token].Request.GetCommit()
+		request := &pb.GetRequest{Tenant: commit.Tenant, Key: commit.Ops[0].Key, After: token}
+		o.do(&pb.Request{Body: &pb.Request_Get{Get: request}},
+			pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_STRANDED, pb.Code_CODE_LOST)
+	}
+}

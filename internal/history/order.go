@@ -1,0 +1,231 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tenant is one tenant's part of a history, and the order of its writes as worked out from that.
+type tenant struct {
+	*checker
+	name     string
+	info     *pb.Tenant // at the end; nil if it does not exist then
+	calls    []*Call    // by start
+	logged   []*pb.LogEntry
+	ledger   []*pb.StrandedWrite
+	resolves map[string][]*Call // by ledger id
+
+	writes  []*write
+	bySeq   map[uint64]*write // those that survived
+	intents []*intent
+	etags   map[string]*write
+	trunk   *line
+	lines   []*line // the trunk first
+}
+
+// buildOrder finds every write that was applied and its fate, and lays them out in lines.
+func (t *tenant) buildOrder() {
+	t.bySeq, t.etags = map[uint64]*write{}, map[string]*write{}
+	t.placeLedger()
+	t.placeLogged()
+	answers := t.finalAnswersByToken()
+	for _, call := range t.calls {
+		if ack := call.Response.GetCommit(); ack != nil {
+			t.placeAcknowledged(call, answers[ack.Token])
+		} else if call.Request.GetCommit() != nil && !call.NotApplied() {
+			t.Unknown++
+		}
+	}
+	t.layTrunk()
+	t.layBranches()
+	t.matchIntents()
+}
+
+func (t *tenant) newWrite(epoch, seq uint64, ops []*pb.Op, f fate) *write {
+	w := &write{slot: slot{t.name, epoch, seq}, ops: ops, fate: f}
+	t.writes = append(t.writes, w)
+	if f == survived {
+		t.bySeq[seq] = w
+	}
+	return w
+}
+
+func (t *tenant) placeLedger() {
+	for _, item := range t.ledger {
+		if twin := t.tokens[item.Token]; twin != nil {
+			t.violate(ruleLedger, "a write is in the ledger twice", twin, item)
+			continue
+		}
+		var ops []*pb.Op
+		for _, op := range item.Ops {
+			ops = append(ops, &pb.Op{Key: op.Key, Value: op.Value})
+		}
+		w := t.newWrite(item.Epoch, item.Seq, ops, stranded)
+		w.item, t.tokens[item.Token] = item, w
+		t.Stranded++
+	}
+}
+
+func (t *tenant) placeLogged() {
+	filed := map[slot][]*write{}
+	for _, w := range t.writes {
+		filed[w.slot] = append(filed[w.slot], w)
+	}
+	for _, entry := range t.logged {
+		if entry.Stranded {
+			has := func(w *write) bool { return contentOf(w.ops) == contentOf(entry.Ops) }
+			if !slices.ContainsFunc(filed[slot{t.name, entry.Epoch, entry.Seq}], has) {
+				t.violate(ruleLedger, "a write is flagged as stranded in its log, and is not in the ledger", entry)
+			}
+		} else if twin := t.bySeq[entry.Seq]; twin != nil {
+			t.violate(ruleOrder, "two surviving writes have one sequence number", twin, entry)
+		} else {
+			t.newWrite(entry.Epoch, entry.Seq, entry.Ops, survived).logged = true
+		}
+	}
+}
+
+func (t *tenant) finalAnswersByToken() map[string]*Call {
+	answers := map[string]*Call{}
+	for _, call := range t.calls {
+		if token := call.Request.GetGet().GetAfter(); call.Final && token != "" {
+			answers[token] = call
+		}
+	}
+	return answers
+}
+
+// placeAcknowledged finds the write that a call was acknowledged for. The probe is the final read with its token.
+func (t *tenant) placeAcknowledged(call, probe *Call) {
+	t.Acknowledged++
+	ack, ops := call.Response.GetCommit(), call.Request.GetCommit().Ops
+	is := func(w *write) bool {
+		return w.slot == slot{t.name, ack.Epoch, ack.Seq} && contentOf(w.ops) == contentOf(ops)
+	}
+	w := t.tokens[ack.Token]
+	if w != nil && !is(w) {
+		t.violate(ruleUnique, "one token names two writes", call, w)
+		return
+	}
+	if w == nil {
+		served := probe != nil && (probe.OK() || probe.Code() == pb.Code_CODE_NOT_FOUND)
+		switch rival := t.bySeq[ack.Seq]; {
+		case rival != nil && is(rival) && len(rival.acks) == 0:
+			w = rival
+		case rival == nil && served && ack.Seq <= t.info.GetSeq():
+			w = t.newWrite(ack.Epoch, ack.Seq, ops, survived) // trimmed from the logs
+		default:
+			w = t.newWrite(ack.Epoch, ack.Seq, ops, lost)
+			t.judgeLoss(call, w, probe)
+		}
+		t.tokens[ack.Token] = w
+	}
+	w.acks = append(w.acks, call)
+	if ack.Etag != "" {
+		t.learnETag(w, ack.Etag, call)
+	}
+}
+
+func (t *tenant) judgeLoss(ack *Call, w *write, probe *Call) {
+	t.Lost++
+	evidence := []any{ack}
+	if rival := t.bySeq[w.seq]; rival != nil {
+		evidence = append(evidence, "in its place is "+rival.String())
+	}
+	if probe != nil {
+		evidence = append(evidence, probe)
+	}
+	switch {
+	case !t.disksLostIn(writerOf(w.epoch), ack.Start):
+		t.violate(ruleSaved, "an acknowledged write is in no log and no ledger", evidence...)
+	case !t.lossReported:
+		t.violate(ruleLoss, "a write was lost with its disks, and no takeover has a loss window", evidence...)
+	}
+}
+
+func (t *tenant) learnETag(w *write, etag string, source *Call) {
+	if other := t.etags[etag]; other != nil && other != w {
+		t.violate(ruleUnique, "one ETag names two writes", source, other)
+	} else if w.etag != "" && w.etag != etag {
+		t.violate(ruleUnique, "a write whose ETag was "+w.etag+" has another", source)
+	} else {
+		w.etag, t.etags[etag] = etag, w
+	}
+}
+
+// layTrunk lines up the surviving writes. Logs are trimmed from the front, so a write may be
+// missing from them only if no earlier write of the same region is there.
+func (t *tenant) layTrunk() {
+	t.trunk = &line{}
+	t.lines = []*line{t.trunk}
+	end := t.info.GetSeq()
+	if seqs := slices.Sorted(maps.Keys(t.bySeq)); len(seqs) > 0 && seqs[len(seqs)-1] > end {
+		last := t.bySeq[seqs[len(seqs)-1]]
+		t.violate(ruleOrder, fmt.Sprintf("the tenant ends at seq %d, before its log does", end), last)
+		end = last.seq
+	}
+	var previous *write
+	lastLogged := map[pb.Region]*write{}
+	for seq := uint64(1); seq <= end; seq++ {
+		w := t.bySeq[seq]
+		t.trunk.extend(w)
+		t.Survived++
+		if w == nil || !w.logged {
+			t.Unlogged++
+		}
+		if w == nil {
+			continue
+		}
+		if before := lastLogged[writerOf(w.epoch)]; before != nil && (!w.logged || before.epoch == w.epoch && before.seq+1 != seq) {
+			t.violate(ruleOrder, "a log lacks a write that came after one that it holds", before, w)
+		}
+		if previous != nil && w.epoch < previous.epoch {
+			t.violate(ruleFence, "the order goes back to an old epoch", previous, w)
+		}
+		if previous = w; w.logged {
+			lastLogged[writerOf(w.epoch)] = w
+		}
+	}
+	if previous != nil && previous.logged && previous.epoch == t.info.GetEpoch() && previous.seq < end {
+		t.violate(ruleOrder, fmt.Sprintf("the tenant ends at seq %d, after its log does", end), previous)
+	}
+}
+
+// layBranches lines up the other writes. A branch was written by one region under one epoch, and
+// cut off by one takeover; that tells its writes from others in the same slots.
+func (t *tenant) layBranches() {
+	var cutOff []*write
+	for _, w := range t.writes {
+		if w.fate != survived {
+			cutOff = append(cutOff, w)
+		}
+	}
+	slices.SortStableFunc(cutOff, func(a, b *write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
+	for _, w := range cutOff {
+		i := slices.IndexFunc(t.lines[1:], func(l *line) bool {
+			tip := l.write(l.end())
+			return tip.epoch == w.epoch && tip.seq+1 == w.seq && (w.fate == lost || tip.item.GetTerm() == w.item.Term)
+		})
+		if i >= 0 {
+			t.lines[1+i].extend(w)
+		} else {
+			branch := &line{trunk: t.trunk, fork: max(w.seq, 1) - 1}
+			branch.extend(w)
+			t.lines = append(t.lines, branch)
+		}
+	}
+}
+
+// doubtful reports whether the writes before a branch may not be the ones that the trunk has,
+// because some of them were lost with their disks.
+func (t *tenant) doubtful(l *line) bool {
+	if l == t.trunk {
+		return false
+	}
+	first := l.writes[0]
+	return t.disksLostIn(writerOf(first.epoch), first.sent)
+}

@@ -1,0 +1,285 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// floor is the least that a read must show, and why.
+type floor struct {
+	line *line
+	seq  uint64
+	why  any
+}
+
+// allows reports whether a line passes through the floor.
+func (f floor) allows(l *line) bool {
+	return f.line == nil || f.line == l || f.line.trunk == nil && f.seq <= l.fork
+}
+
+// reader walks through a tenant's reads in the order in which they were sent.
+type reader struct {
+	*tenant
+	shown  map[string]floor   // by the token that a read returned
+	byNode map[string][]floor // what each node showed; why is the call
+	keys   []string           // all that were ever written, sorted
+}
+
+func (t *tenant) checkReads() {
+	r := reader{tenant: t, shown: map[string]floor{}, byNode: map[string][]floor{}}
+	keys := map[string]bool{}
+	for _, l := range t.lines {
+		for key := range l.versions {
+			keys[key] = true
+		}
+	}
+	r.keys = slices.Sorted(maps.Keys(keys))
+	for _, call := range t.calls {
+		if call.Request.GetGet() == nil && call.Request.GetList() == nil {
+			continue
+		}
+		if call.OK() || call.Code() == pb.Code_CODE_NOT_FOUND {
+			t.Reads++
+			r.checkServed(call)
+		} else {
+			r.checkRefused(call)
+		}
+	}
+}
+
+func tokenPresented(call *Call) string {
+	return call.Request.GetGet().GetAfter() + call.Request.GetList().GetAfter()
+}
+
+func tokenReturned(call *Call) string {
+	return call.Response.GetGet().GetToken() + call.Response.GetList().GetToken() + call.Response.GetError().GetToken()
+}
+
+// checkRefused judges what a refusal says of the token of a write.
+func (r *reader) checkRefused(call *Call) {
+	w := r.tokens[tokenPresented(call)]
+	if w == nil || w.tenant != r.name {
+		return
+	}
+	truthful := true
+	switch call.Code() {
+	case pb.Code_CODE_STRANDED:
+		// A rival takeover that lost, or one whose region then lost its disks, said so in good faith.
+		truthful = w.fate != survived || r.during(FalseWord, call.Start, call.End) != nil || r.disksLostIn(call.Region, call.Start)
+		truthful = truthful && !(call.Final && w.fate == lost)
+	case pb.Code_CODE_LOST:
+		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil
+	case pb.Code_CODE_INVALID:
+		truthful = false
+	case pb.Code_CODE_TENANT_NOT_FOUND:
+		truthful = w.fate != survived && !call.Final
+	}
+	if !truthful {
+		r.violate(ruleToken, "a token was refused for an untrue reason", call, w)
+	}
+}
+
+// checkServed looks for a point in the order that the read shows. It adds one demand at a time, so
+// that the first to fail names the rule.
+func (r *reader) checkServed(call *Call) {
+	var floors []floor
+	seq, ok := r.fit(call, r.linesSeenBy(call), floors)
+	if !ok {
+		if _, elsewhere := r.fit(call, r.lines, nil); elsewhere {
+			r.violate(ruleBoth, "a region showed a write of the other's that did not survive", call)
+		} else if !r.mayShowLostWrites(call) {
+			r.violate(rulePrefix, "a read shows a state that the tenant was never in by then", r.contradiction(call)...)
+		}
+		return
+	}
+	for _, demand := range []struct {
+		rule    Rule
+		summary string
+		floor   floor
+	}{
+		{ruleToken, "a read does not show what its token names", r.tokenFloor(call)},
+		{ruleNeverLess, "a node showed less after its restart than before", r.restartFloor(call)},
+		{ruleSaved, "the final records are not what the surviving writes leave", r.finalFloor(call)},
+	} {
+		if demand.floor.line == nil {
+			continue
+		}
+		floors = append(floors, demand.floor)
+		if seq, ok = r.fit(call, r.linesSeenBy(call), floors); !ok {
+			if !r.mayShowLostWrites(call) {
+				r.violate(demand.rule, demand.summary, demand.floor.why, call)
+			}
+			return
+		}
+	}
+	if r.mayShowLostWrites(call) {
+		return
+	}
+	shown := floor{r.trunk, seq, call}
+	r.byNode[call.Node] = append(r.byNode[call.Node], shown)
+	if token := tokenReturned(call); token != "" && seq > r.shown[token].seq {
+		r.shown[token] = shown
+	}
+}
+
+// mayShowLostWrites reports whether the read may show writes of which no trace is left.
+func (r *reader) mayShowLostWrites(call *Call) bool {
+	if call.Final || !r.disksLostIn(call.Region, call.Start) {
+		return false
+	}
+	// Even so, a token that names a surviving write after the loss began must be honoured.
+	w := r.tokens[tokenPresented(call)]
+	return r.lossReported && (w == nil || r.disksLostIn(call.Region, w.sent))
+}
+
+// linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write
+// that reached the other region is before every cut, unless that region then lost it.
+func (r *reader) linesSeenBy(call *Call) []*line {
+	if len(r.lines) == 1 || r.disksLostIn(call.Region, call.Start) {
+		return r.lines
+	}
+	return slices.DeleteFunc(slices.Clone(r.lines), func(l *line) bool {
+		return l != r.trunk && writerOf(l.writes[0].epoch) != call.Region
+	})
+}
+
+func (r *reader) tokenFloor(call *Call) floor {
+	token := tokenPresented(call)
+	if w := r.tokens[token]; w != nil && w.tenant == r.name {
+		if len(w.acks) > 0 {
+			return floor{w.line, w.seq, w.acks[0]}
+		}
+		return floor{w.line, w.seq, w}
+	}
+	return r.shown[token]
+}
+
+// restartFloor is the most that the call's node showed before it last crashed.
+func (r *reader) restartFloor(call *Call) (most floor) {
+	var crash *Fault
+	for _, f := range r.faults {
+		if f.Kind == Crash && f.Target == call.Node && f.Start < call.Start {
+			crash = f
+		}
+	}
+	if crash == nil || r.disksLostIn(call.Region, 0) {
+		return floor{}
+	}
+	shown := r.byNode[call.Node]
+	// Reads before the crash are all behind us, so all but the highest of them can be dropped.
+	kept := shown[:0]
+	for _, f := range shown {
+		if f.why.(*Call).End >= crash.Start {
+			kept = append(kept, f)
+		} else if f.seq >= most.seq {
+			most = f
+		}
+	}
+	if most.line != nil {
+		kept = append(kept, most)
+	}
+	r.byNode[call.Node] = kept
+	return most
+}
+
+func (r *reader) finalFloor(call *Call) floor {
+	if !call.Final {
+		return floor{}
+	}
+	if last := r.trunk.write(r.trunk.end()); last != nil {
+		return floor{r.trunk, last.seq, last}
+	}
+	return floor{r.trunk, r.trunk.end(), r.info}
+}
+
+// fit looks on the lines for a position above the floors that the read shows. It returns how much
+// of the trunk the read must have included, whichever of them it was.
+func (r *reader) fit(call *Call, lines []*line, floors []floor) (trunkSeq uint64, ok bool) {
+	for _, l := range lines {
+		from, allowed := uint64(0), true
+		for _, f := range floors {
+			from, allowed = max(from, f.seq), allowed && f.allows(l)
+		}
+		if !allowed || call.Final && l != r.trunk {
+			continue
+		}
+		seq, found := r.firstShown(call, l, from)
+		if w := l.write(seq); !found || w != nil && w.sent > call.End {
+			continue
+		}
+		if l != r.trunk {
+			seq = min(seq, l.fork)
+		}
+		if !ok || seq < trunkSeq {
+			trunkSeq, ok = seq, true
+		}
+	}
+	return trunkSeq, ok
+}
+
+// firstShown returns the first position of a line, from a given one on, that the read shows.
+func (r *reader) firstShown(call *Call, l *line, from uint64) (uint64, bool) {
+	if page := call.Response.GetList(); page != nil {
+		if w := l.write(page.Seq); page.Seq < from || page.Seq > l.end() || w != nil && w.epoch > page.Epoch {
+			return 0, false
+		}
+		_, differs := r.firstDifference(call, l)
+		return page.Seq, !differs
+	}
+	key, got := call.Request.GetGet().Key, call.Response.GetGet()
+	if got.GetSeq() != 0 {
+		v, sure := l.at(key, got.Seq)
+		return got.Seq, from <= got.Seq && got.Seq <= l.end() && (!sure || v.shows(got.Value, got.Etag))
+	}
+	if w := r.etags[got.GetEtag()]; w != nil && l.write(w.seq) == w {
+		from = max(from, w.seq) // only a shortcut
+	}
+	for seq, more := from, from <= l.end(); more; seq, more = l.nextChange(key, seq) {
+		if v, sure := l.at(key, seq); !sure || v.shows(got.GetValue(), got.GetEtag()) {
+			return seq, true
+		}
+	}
+	return 0, false
+}
+
+// firstDifference compares a page with a line at the page's own position.
+func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool) {
+	request, page := call.Request.GetList(), call.Response.GetList()
+	listed := map[string]bool{}
+	for i, item := range page.Items {
+		v, sure := l.at(item.Key, page.Seq)
+		if sure && !v.shows(item.Value, item.Etag) || !strings.HasPrefix(item.Key, request.Prefix) || i > 0 && page.Items[i-1].Key >= item.Key {
+			return item.Key, true
+		}
+		listed[item.Key] = true
+	}
+	n := len(page.Items)
+	for _, key := range r.keys {
+		// Cursors are opaque, so at an open end the page answers only up to its own items.
+		before := request.Cursor != "" && (n == 0 || key < page.Items[0].Key)
+		beyond := page.Next != "" && (n == 0 || key > page.Items[n-1].Key)
+		if listed[key] || before || beyond || !strings.HasPrefix(key, request.Prefix) {
+			continue
+		}
+		if v, sure := l.at(key, page.Seq); sure && len(v.value) > 0 {
+			return key, true
+		}
+	}
+	return "", false
+}
+
+// contradiction returns a read that fits nowhere, and the nearest thing that contradicts it.
+func (r *reader) contradiction(call *Call) []any {
+	if page := call.Response.GetList(); page != nil {
+		if key, differs := r.firstDifference(call, r.trunk); differs {
+			v, _ := r.trunk.at(key, page.Seq)
+			return []any{call, "at that seq, for " + key + ", " + v.String()}
+		}
+	} else if w := r.etags[call.Response.GetGet().GetEtag()]; w != nil {
+		return []any{call, "its ETag is of " + w.String()}
+	}
+	return []any{call}
+}

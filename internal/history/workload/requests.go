@@ -1,0 +1,152 @@
+package workload
+
+import (
+	"fmt"
+	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Next returns the next request to send to a region. It is the caller's to keep.
+func (m *Market) Next(region pb.Region) *pb.Request {
+	if here := m.sides[region]; len(here.queued) > 0 && m.chance(0.5) {
+		request := here.queued[0]
+		here.queued = here.queued[1:]
+		return request
+	}
+	switch n := m.rand.IntN(1000); {
+	case n < 480:
+		return m.write(region)
+	case n < 530 && len(m.past) > 0:
+		return m.repeat()
+	case n < 930:
+		return m.read()
+	case n < 955:
+		name := pick(m.rand, m.tenants).name
+		return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}}
+	case n < 970 && m.shards > 0:
+		return m.readLog(region)
+	case n < 975 && len(m.tenants) < mostTenants:
+		return m.open(region)
+	case n < 985 && m.Reconcile:
+		list := &pb.ListStrandedRequest{Tenant: m.tenants[m.skewed(len(m.tenants))].name, Limit: 50}
+		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
+	}
+	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+}
+
+// write goes mostly to tenants that the region's buyers believe it owns.
+func (m *Market) write(region pb.Region) *pb.Request {
+	epochs := m.sides[region].epochs
+	t := m.tenants[m.skewed(len(m.tenants))]
+	for tries := 0; tries < 2 && (epochs[t.name]%2 == 1) != (region == pb.East); tries++ {
+		t = m.tenants[m.skewed(len(m.tenants))]
+	}
+	m.serial++
+	commit := &pb.CommitRequest{Tenant: t.name, Both: m.chance(0.05)}
+	count := 1
+	if m.chance(0.25) {
+		count = 2 + m.rand.IntN(4)
+	}
+	for i, first := 0, m.skewed(keysPerTenant); i < count; i++ {
+		commit.Ops = append(commit.Ops, m.op(t, keyName((first+i)%keysPerTenant)))
+	}
+	if m.chance(0.85) {
+		commit.IdempotencyKey = fmt.Sprintf("%s-k%d", m.prefix, m.serial)
+	}
+	switch n := m.rand.IntN(100); {
+	case n < 15:
+		commit.Epoch = epochs[t.name]
+	case n < 20: // often stale, or the other region's
+		commit.Epoch = 1 + m.rand.Uint64N(epochs[t.name]+1)
+	}
+	if commit.IdempotencyKey != "" && m.chance(0.05) { // a retry that races its original
+		m.queue(m.anyRegion(), commitRequest(commit))
+	}
+	return commitRequest(commit)
+}
+
+func (m *Market) op(t *tenant, key string) *pb.Op {
+	op := &pb.Op{Key: key}
+	if m.chance(0.85) {
+		op.Value = m.document()
+	}
+	switch n := m.rand.IntN(100); {
+	case n < 15:
+		op.IfMatch = t.etags[key]
+	case n < 18:
+		op.IfAbsent = len(op.Value) > 0
+	}
+	return op
+}
+
+// document is compact JSON, so that it reads the same when embedded in a page. A few are large.
+func (m *Market) document() []byte {
+	if m.chance(0.01) {
+		return fmt.Appendf(nil, `{"n":%d,"note":"%s"}`, m.serial, strings.Repeat("x", m.rand.IntN(8<<10)))
+	}
+	return fmt.Appendf(nil, `{"n":%d}`, m.serial)
+}
+
+// repeat sends an acknowledged write again, perhaps long after, and sometimes with its key misused.
+func (m *Market) repeat() *pb.Request {
+	request := commitRequest(pick(m.rand, m.past))
+	commit := request.GetCommit()
+	if m.chance(0.5) {
+		commit.Epoch = 0
+	}
+	if m.chance(0.05) {
+		m.serial++
+		commit.Ops[0].Value = m.document()
+	}
+	return request
+}
+
+func (m *Market) read() *pb.Request {
+	t := m.tenants[m.skewed(len(m.tenants))]
+	at := ticket{tenant: t.name}
+	switch n := m.rand.IntN(100); {
+	case n < 20:
+		at.token = t.token
+	case n < 40 && len(m.tokens) > 0:
+		at = pick(m.rand, m.tokens)
+	}
+	if m.chance(0.6) {
+		return get(at.tenant, keyName(m.skewed(keysPerTenant)), at.token)
+	}
+	list := &pb.ListRequest{Tenant: at.tenant, After: at.token}
+	if m.chance(0.2) {
+		list.Prefix, list.Limit = "order-1", uint32(m.rand.IntN(3))
+	}
+	return &pb.Request{Body: &pb.Request_List{List: list}}
+}
+
+func (m *Market) readLog(region pb.Region) *pb.Request {
+	read := &pb.ReadLogRequest{Origin: m.anyRegion(), Shard: m.rand.Uint32N(m.shards), Limit: 200}
+	if offset, ok := m.sides[region].offsets[pb.LogName(read.Origin, read.Shard)]; ok {
+		read.After = &offset
+	}
+	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: read}}
+}
+
+// open has both regions create one new tenant at once, each with a home of its own choosing.
+func (m *Market) open(region pb.Region) *pb.Request {
+	m.opened++
+	name := fmt.Sprintf("%s-new-%d", m.prefix, m.opened)
+	m.queue(region.Other(), creation(name, m.anyRegion()))
+	return creation(name, m.anyRegion())
+}
+
+func keyName(i int) string { return fmt.Sprintf("order-%d", i) }
+
+func creation(tenant string, home pb.Region) *pb.Request {
+	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: tenant, Home: home}}}
+}
+
+func commitRequest(commit *pb.CommitRequest) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Commit{Commit: commit.CloneVT()}}
+}
+
+func get(tenant, key, after string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+}

@@ -1,0 +1,125 @@
+package history
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// checkWrites judges idempotency, durability and conditions.
+func (t *tenant) checkWrites() {
+	t.learnETagsFromReads()
+	byKey := map[string][]*intent{}
+	for _, in := range t.intents {
+		if in.key != "" {
+			byKey[in.key] = append(byKey[in.key], in)
+		}
+	}
+	for _, in := range t.intents {
+		t.checkOnce(in, byKey[in.key])
+	}
+	for _, w := range t.writes {
+		for _, ack := range w.acks {
+			if ack.Request.GetCommit().Both && w.fate != survived && !t.disksLostIn(writerOf(w.epoch).Other(), ack.Start) {
+				t.violate(ruleBoth, "a write acknowledged with durability both did not survive", ack, w)
+			}
+			if w.intent != nil && !slices.Contains(w.intent.attempts, ack) {
+				t.violate(ruleOnce, "two different requests were acknowledged with one write", w.acks[0], ack)
+			}
+		}
+		t.checkConditions(w)
+	}
+}
+
+// checkOnce judges an intent, among all that share its idempotency key.
+func (t *tenant) checkOnce(in *intent, sharing []*intent) {
+	w := in.survivor()
+	for _, call := range in.attempts {
+		if call.Code() == pb.Code_CODE_IDEMPOTENCY_MISMATCH && len(sharing) < 2 {
+			t.violate(ruleOnce, "a key that was used for nothing else was refused as a mismatch", call)
+		}
+	}
+	if w == nil {
+		return
+	}
+	for _, other := range in.writes {
+		if other != w && other.fate == survived {
+			t.violate(ruleOnce, "one request was applied twice", in.attempts[0], w, other)
+		}
+	}
+	for _, other := range sharing {
+		if twin := other.survivor(); twin != nil && twin.seq > w.seq {
+			t.violate(ruleOnce, "one idempotency key was applied twice", in.attempts[0], other.attempts[0])
+		}
+	}
+	first := w.firstAck()
+	if first == nil {
+		return
+	}
+	for _, call := range in.attempts {
+		judged := call.Code() == pb.Code_CODE_PRECONDITION_FAILED || call.Code() == pb.Code_CODE_STALE_EPOCH
+		if judged && call.Start > first.End && t.during(FalseWord, call.Start, call.End) == nil && t.during(LostDisks, call.Start, call.End) == nil {
+			t.violate(ruleOnce, "a repeat was judged afresh", first, call)
+		}
+	}
+}
+
+// checkConditions requires a write's conditions to be true of the state just before it.
+func (t *tenant) checkConditions(w *write) {
+	if w.intent == nil || len(w.intent.replays) > 0 || t.doubtful(w.line) {
+		return
+	}
+	for _, op := range w.intent.commit().Ops {
+		if v, sure := w.line.at(op.Key, w.seq-1); sure && !t.mayHold(op, v) {
+			t.violate(ruleCondition, "a write was applied though its condition on "+op.Key+" was false", w.intent.attempts[0], w, v)
+		}
+	}
+}
+
+// mayHold and mayFail are both true of a condition on an ETag that no answer has shown.
+func (t *tenant) mayHold(op *pb.Op, v version) bool {
+	switch {
+	case len(v.value) == 0:
+		return op.IfMatch == ""
+	case op.IfAbsent:
+		return false
+	case op.IfMatch == "" || op.IfMatch == "*":
+		return true
+	}
+	return v.write.etag == op.IfMatch || v.write.etag == "" && t.etags[op.IfMatch] == nil
+}
+
+func (t *tenant) mayFail(op *pb.Op, v version) bool {
+	return !t.mayHold(op, v) || op.IfMatch != "" && op.IfMatch != "*" && v.write.etag == ""
+}
+
+// learnETagsFromReads finds the ETags of writes that were never acknowledged.
+func (t *tenant) learnETagsFromReads() {
+	if len(t.trunk.holes) > 0 {
+		return // an unknown write may be the replay of a known one, with the same documents
+	}
+	writers := map[[2]string][]*write{}
+	for _, w := range t.writes {
+		for _, op := range w.ops {
+			record := [2]string{op.Key, string(op.Value)}
+			writers[record] = append(writers[record], w)
+		}
+	}
+	for _, call := range t.calls {
+		if t.disksLostSince(call.Start) {
+			continue // it may show a write that was lost, and then retried
+		}
+		for _, r := range recordsRead(call) {
+			if ws := writers[[2]string{r.Key, string(r.Value)}]; len(ws) == 1 && ws[0].etag == "" {
+				t.learnETag(ws[0], r.Etag, call)
+			}
+		}
+	}
+}
+
+func recordsRead(call *Call) []*pb.Record {
+	if got := call.Response.GetGet(); got != nil {
+		return []*pb.Record{{Key: call.Request.GetGet().Key, Value: got.Value, Etag: got.Etag}}
+	}
+	return call.Response.GetList().GetItems()
+}
