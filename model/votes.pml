@@ -1,0 +1,162 @@
+// Two directories and one life of the witness: grants, votes, takeovers and reinstatements, with
+// stale leaders, late asks, a restart from old disks, and an operator's override.
+//
+// Promise: no region holds a lease under a reign that the other has taken over from.
+//
+// Any step may be put off for ever, so cuts need no modelling. The witness votes whenever it is
+// asked, which covers an operator's order. The code is in internal/lease and internal/witness.
+
+#include "rules.h"
+
+#define ATTEMPTS 3
+#define TERMS    3
+
+mtype:rule = {
+	need_vote,       // a takeover needs the witness's vote
+	stop_granting,   // the ruler grants nothing to the deposed region
+	quorum_read,     // a region grants only after a quorum read
+	wait_out,        // the ruler waits out the other's lease
+	one_vote,        // while the witness holds a vote it neither grants to the accused nor votes for it
+	never_lower,     // a late ask does not lower the attempt
+	later_attempt,   // only the report of a later attempt releases the vote
+	same_attempt,    // a vote for an earlier attempt is refused
+	region_behind,   // a region grants nothing to an asker that has missed a reign
+	witness_behind,  // nor does the witness
+	restart_waits,   // a restarted directory waits to be confirmed
+	forget_vote,     // a ruler that only the other region confirms no longer grants to itself
+	confirm_vote     // the witness confirms only a ruler whose vote it holds
+}
+
+// A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
+#define Reign(term, ruler) ((term) * 4 + (1 - (ruler)) * 2)
+#define Term(reign)        ((reign) / 4)
+#define Rules(reign, r)    ((reign) % 4 == (1 - (r)) * 2)
+#define FIRST              (Reign(1, WEST) + 1)
+
+typedef Charter { byte reign = FIRST; byte attempt = 1; bool voted }
+
+typedef Region {
+	Charter now;
+	Charter old;        // an earlier one: a stale leader's, a late ask's, or that of old disks
+	byte vote;          // the attempt for which a vote has arrived
+	bool waitingOut;
+	byte over;          // the latest reign under which its shards took over
+	bool waiting, dead;
+	byte leased;        // the reign under which it holds a lease, or 0
+	bool early;         // the lease was asked for before the other's wait began
+}
+
+Region region[2];
+byte heard = FIRST, seen[2]; bool held[2]; // the witness: the best reign, each side's attempt, and its vote
+bool faulted;
+
+#define me      region[_pid]
+#define other   region[1 - _pid]
+#define Acting  (!me.dead && Needs(restart_waits, !me.waiting))
+#define Ruling  Rules(me.now.reign, _pid)
+#define Grants(c) (Rules(c.reign, 1 - _pid) -> !Keeps(stop_granting) : Needs(region_behind, me.now.reign >= c.reign))
+#define Heeds(c)  (Needs(one_vote, !held[1 - _pid]) && Needs(witness_behind, c.reign >= heard) && !Rules(heard, 1 - _pid))
+
+#define assign(to, from) to.reign = from.reign; to.attempt = from.attempt; to.voted = from.voted
+#define lease()          me.leased = me.now.reign; me.early = !other.waitingOut
+#define lapse(r)         r.leased = 0; r.early = false
+
+// The witness reads a charter.
+#define read(c) \
+	heard = Max(heard, c.reign); \
+	held[_pid] = held[_pid] && c.attempt < seen[_pid] + Keeps(later_attempt); \
+	seen[_pid] = (Keeps(never_lower) -> Max(seen[_pid], c.attempt) : c.attempt); \
+	held[_pid] = held[_pid] || c.attempt == seen[_pid] && Rules(c.reign, _pid)
+
+#define vote(c) \
+	read(c); \
+	held[_pid] = held[_pid] || Heeds(c) && c.attempt == seen[_pid]
+
+#define waitOut() me.waitingOut = Ruling; other.early = other.leased != 0 && (Ruling || other.early)
+
+#define adopt(r) \
+	if \
+	:: r > me.now.reign -> me.now.reign = r; me.now.voted = false; me.now.attempt++; waitOut(); lapse(me) \
+	:: else \
+	fi
+
+#define decide() me.now.reign = Reign(Term(me.now.reign) + 1, _pid); waitOut()
+
+// Asks from before a restart are not believed, and answers to them not taken.
+#define restart() faulted = true; me.waiting = true; me.vote = 0; assign(me.old, me.now); lapse(me); waitOut()
+
+active [2] proctype directory() {
+	do
+	// Leases.
+	:: d_step {
+		Acting && Heeds(me.now) ->
+		read(me.now); lease();
+		printf("the witness grants to %d\n", _pid)
+	}
+	:: d_step {
+		Acting && !other.dead && Needs(restart_waits, !other.waiting) && !Rules(me.now.reign, 1 - _pid) &&
+		(Grants(other.now) || !Keeps(quorum_read) && Grants(other.old)) ->
+		lease();
+		printf("the other region grants to %d\n", _pid)
+	}
+	:: d_step { Acting && Ruling && me.now.voted -> lease(); printf("%d grants to itself\n", _pid) }
+
+	// Votes.
+	:: d_step { Acting -> read(me.now); printf("the witness hears from %d\n", _pid) }
+	:: d_step { Acting -> vote(me.now); printf("%d accuses in attempt %d\n", _pid, me.now.attempt) }
+	:: d_step { !me.waiting -> vote(me.old); printf("%d's accusation in attempt %d arrives late\n", _pid, me.old.attempt) }
+	:: d_step { !me.dead && held[_pid] -> me.vote = seen[_pid]; printf("%d hears of the vote for attempt %d\n", _pid, me.vote) }
+	:: d_step {
+		Acting && me.now.attempt < ATTEMPTS && !Ruling ->
+		me.now.attempt++;
+		printf("%d gives its attempt up\n", _pid)
+	}
+
+	// Reigns.
+	:: d_step {
+		Acting && !Ruling && Term(me.now.reign) < TERMS &&
+		Needs(need_vote, me.vote != 0 && Needs(same_attempt, me.vote == me.now.attempt)) ->
+		decide(); me.now.voted = true; me.vote = 0;
+		printf("%d begins term %d\n", _pid, Term(me.now.reign))
+	}
+	:: d_step {
+		Acting && me.waitingOut ->
+		me.waitingOut = false; me.over = me.now.reign;
+		other.leased = (other.early && Keeps(wait_out) -> 0 : other.leased); other.early = false;
+		printf("%d takes over\n", _pid)
+	}
+	:: d_step {
+		Acting && Ruling && !me.waitingOut && !other.dead ->
+		me.now.reign++; me.now.voted = false; me.now.attempt++;
+		printf("%d reinstates the other\n", _pid)
+	}
+	:: d_step {
+		!me.dead && !other.dead ->
+		me.now.voted = me.now.voted && Needs(forget_vote, !me.waiting); me.waiting = false;
+		adopt(other.now.reign);
+		printf("%d hears the other region\n", _pid)
+	}
+	:: d_step { Acting -> adopt(heard); printf("%d hears the witness\n", _pid) }
+	:: d_step {
+		!me.dead && me.waiting && Needs(confirm_vote, Ruling && me.vote == me.now.attempt && heard <= me.now.reign) ->
+		me.waiting = false;
+		printf("the witness confirms %d\n", _pid)
+	}
+
+	// Faults: old disks at West, or East's death and a truthful confirm_down.
+	:: d_step { _pid == WEST && !faulted -> assign(me.old, me.now); printf("West's charter is copied\n") }
+	:: d_step {
+		_pid == WEST && !faulted ->
+		assign(me.now, me.old); me.over = 0; restart();
+		printf("West restarts from old disks\n")
+	}
+	:: d_step {
+		_pid == WEST && !faulted && !Ruling && !held[EAST] && me.now.reign >= other.now.reign && Term(me.now.reign) < TERMS ->
+		faulted = true; other.dead = true; lapse(other); decide();
+		printf("East dies, and West begins term %d on an operator's word\n", Term(me.now.reign))
+	}
+	:: d_step { me.dead -> me.dead = false; restart(); printf("East restarts\n") }
+
+	:: d_step { me.leased != 0 && me.leased < other.over -> printf("%d writes\n", _pid); assert(false) }
+	od
+}
