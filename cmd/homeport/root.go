@@ -13,7 +13,8 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 	}
 
 	group(root, "Run a cluster:", []*cobra.Command{
-		// node, witness, local, certs
+		localCommand(),
+		certsCommand(),
 	})
 
 	group(root, "Operate it:", []*cobra.Command{

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -76,4 +77,18 @@ func (k *Keys) verify(state tls.ConnectionState) error {
 	}
 	_, err := state.PeerCertificates[0].Verify(options)
 	return err
+}
+
+// ReadToken reads a bearer token from a file of one line.
+func ReadToken(path string) (string, error) {
+	const shortest = 16
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	words := strings.Fields(string(content))
+	if len(words) != 1 || len(words[0]) < shortest {
+		return "", fmt.Errorf("%s must hold one token of at least %d characters", path, shortest)
+	}
+	return words[0], nil
 }

@@ -22,6 +22,9 @@ const (
 // Shards is the most shards that a cluster may be created with.
 const Shards = 4096
 
+// DefaultShards spreads evenly over 3, 4, 6, 8, 12, 16, 24 or 48 nodes a region.
+const DefaultShards = 48
+
 // MessageBytes bounds one message between processes. The largest is a stranded commit with what it overwrote.
 const MessageBytes = 64 << 20
 

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+func certsCommand() *cobra.Command {
+	var dir, cluster string
+	sites := []machine.Site{machine.East, machine.West, machine.Witness}
+	holders := make([][]string, len(sites))
+	command := &cobra.Command{
+		Use:   "certs",
+		Short: "Make a cluster's certificates and its first admin token",
+		Long: `Writes a folder for each process, DIR/NAME, to copy to its machine and name with --certs. Its
+certificate says which cluster and site it is of, and by which hosts clients may reach it.
+
+The first run also makes the authority (ca.crt, ca.key) and admin.token. Later runs keep them, and
+add or renew the processes that are named. Keep ca.key off the cluster's machines.`,
+		Example: `  homeport certs --dir certs --cluster tidewell \
+    --east east-0=10.0.1.10 --east east-1=10.0.1.11 --east east-2=10.0.1.12 \
+    --west west-0=10.0.2.10 --west west-1=10.0.2.11 --west west-2=10.0.2.12 \
+    --witness witness=10.0.3.10
+  homeport certs --dir certs --cluster tidewell --east east-3=10.0.1.13,east.example.com`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if len(holders[0])+len(holders[1])+len(holders[2]) == 0 {
+				return errors.New("name a process with --east, --west or --witness")
+			}
+			authority, err := certs.OpenAuthority(dir)
+			if err != nil {
+				return err
+			}
+			for i, site := range sites {
+				for _, holder := range holders[i] {
+					name, hosts, _ := strings.Cut(holder, "=")
+					id := certs.Identity{Cluster: cluster, Site: site, Name: name}
+					folder, err := authority.Issue(id, strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' })...)
+					if err != nil {
+						return err
+					}
+					fmt.Fprintf(command.OutOrStdout(), "%s\t%s\n", folder, id)
+				}
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Clients trust %s. The admin token is in %s.\n",
+				filepath.Join(dir, certs.AuthorityFile), filepath.Join(dir, certs.TokenFile))
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "certs", "the folder of the set")
+	command.Flags().StringVar(&cluster, "cluster", "homeport", "the cluster's name")
+	for i, site := range sites {
+		command.Flags().StringArrayVar(&holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
+	}
+	return command
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/local"
+)
+
+func localCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:   "local",
+		Short: "Run both regions and the witness on this machine, and break them",
+		Long: `Runs a whole cluster as real processes on this machine, with a link between the sites that has
+a delay and can be cut. It needs no root. DIR/cluster.json says where everything is.
+
+A TARGET is a node such as east-0, a region, or witness.`,
+		Example: `  homeport local up --dir .homeport --detach
+  homeport local cut --dir .homeport
+  homeport local kill east --dir .homeport
+  homeport local down --dir .homeport`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.PersistentFlags().StringVar(&dir, "dir", ".homeport", "the cluster's folder")
+
+	whole := func(use, short string, do func(*local.Cluster) error) *cobra.Command {
+		return localAction(&dir, use, "", short, cobra.NoArgs, func(c *local.Cluster, _ []string) error { return do(c) })
+	}
+	part := func(use, example, short string, do func(*local.Cluster, string) error) *cobra.Command {
+		return localAction(&dir, use, " "+example, short, cobra.ExactArgs(1), func(c *local.Cluster, args []string) error { return do(c, args[0]) })
+	}
+	link := whole("link", "Be the link (up starts this)", func(c *local.Cluster) error { return c.RunLink(command.Root().Context()) })
+	link.Hidden = true
+	command.AddCommand(
+		localUpCommand(&dir),
+		whole("down", "Stop every process, and keep the data", (*local.Cluster).Down),
+		whole("cut", "Silently drop all traffic between the regions", (*local.Cluster).Cut),
+		part("isolate REGION", "east", "Cut a region from the other and from the witness", (*local.Cluster).Isolate),
+		whole("heal", "End every cut and isolation", (*local.Cluster).Heal),
+		part("kill TARGET", "east", "Send SIGKILL", (*local.Cluster).Kill),
+		part("start TARGET", "east", "Launch what is not running", (*local.Cluster).Start),
+		part("pause TARGET", "west-1", "Send SIGSTOP", (*local.Cluster).Pause),
+		part("resume TARGET", "west-1", "Send SIGCONT", (*local.Cluster).Resume),
+		part("wipe NODE", "east-2", "Kill a node and empty its data folder", (*local.Cluster).Wipe),
+		link,
+	)
+	return command
+}
+
+func localAction(dir *string, use, example, short string, args cobra.PositionalArgs, do func(*local.Cluster, []string) error) *cobra.Command {
+	command := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  args,
+		RunE: func(_ *cobra.Command, args []string) error {
+			cluster, err := local.Open(*dir)
+			if err != nil {
+				return err
+			}
+			return do(cluster, args)
+		},
+	}
+	command.Example = "  homeport local " + command.Name() + example + " --dir .homeport"
+	return command
+}
+
+func localUpCommand(dir *string) *cobra.Command {
+	var options local.Options
+	var detach bool
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start the cluster, with any data that the folder has",
+		Example: `  homeport local up --dir .homeport
+  homeport local up --dir /tmp/big --nodes 12 --tls --set replace-after=30s --base-port 9000 --detach`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Dir, options.Tethered = *dir, !detach
+			if options.RTT == 0 {
+				options.RTT = time.Nanosecond // zero would mean the default
+			}
+			cluster, err := local.Up(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if err := printLocal(command.OutOrStdout(), cluster); err != nil || detach {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "Ctrl-C stops it.")
+			cluster.Wait(command.Context())
+			return cluster.Down()
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.Nodes, "nodes", 0, fmt.Sprintf("nodes in each region, up to %d (default 3)", local.MostNodes))
+	flags.IntVar(&options.Shards, "shards", 0, "shards of a new cluster (default 48, or 2 for each node)")
+	flags.IntVar(&options.BasePort, "base-port", 0, "the first of the 1,000 ports that it may use (default 7100)")
+	flags.DurationVar(&options.RTT, "rtt", 70*time.Millisecond, "the round trip between sites")
+	flags.BoolVar(&options.NoWitness, "no-witness", false, "run on two sites")
+	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "take over a region only on an operator's order")
+	flags.BoolVar(&options.TLS, "tls", false, "serve clients over TLS too; peers always use it")
+	flags.StringVar(&options.Memory, "memory", "", "each node's memory budget, such as 512MiB (default: a share of half the machine's)")
+	flags.StringArrayVar(&options.Settings, "set", nil, "a setting for every node, as NAME=VALUE; see homeport node --help")
+	flags.BoolVar(&detach, "detach", false, "return once both regions serve, and leave them running")
+	return command
+}
+
+func printLocal(w io.Writer, cluster *local.Cluster) error {
+	layout, err := cluster.Layout()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(w, "Both regions serve.")
+	for _, region := range []string{"east", "west"} {
+		fmt.Fprintf(w, "  %s  %s  (%d nodes)\n", region, layout.Regions[region][0].HTTP, len(layout.Regions[region]))
+	}
+	fmt.Fprintf(w, "The token and every address are in %s\n", cluster.LayoutPath())
+	return nil
+}

@@ -1,0 +1,73 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/memory"
+)
+
+// launchMembers launches those that are not running.
+func (c *Cluster) launchMembers(s *state, members []member) error {
+	// Go gives each process a thread for every core, and so many idle threads would spin for work.
+	threads := min(max(2*runtime.GOMAXPROCS(0)/len(s.members()), 2), runtime.GOMAXPROCS(0))
+	var err error
+	for _, m := range members {
+		if err == nil && !c.Running(m.name) {
+			command := exec.Command(s.Binary, c.arguments(s, m)...)
+			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+			err = c.launch(m.name, command)
+		}
+	}
+	return errors.Join(err, c.save(s))
+}
+
+// arguments is a process's command line, which is just what it would be on a machine of its own
+// but for the proxy.
+func (c *Cluster) arguments(s *state, m member) []string {
+	var arguments []string
+	set := func(name string, value any) { arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value)) }
+	set("name", m.name)
+	set("cluster", s.Name)
+	set("peer", m.peer)
+	set("http", m.http)
+	set("certs", c.path("certs", m.name))
+	set("plain-clients", !s.TLS)
+	set("proxy", s.address(linkPort))
+	if m.site == witness {
+		return append([]string{"witness"}, arguments...)
+	}
+
+	other, _ := otherRegion(m.site)
+	var founders, far []string
+	for _, founder := range s.region(m.site)[:s.Nodes] {
+		founders = append(founders, founder.name+"="+founder.peer)
+	}
+	for _, node := range s.region(other)[:min(s.Nodes, 5)] {
+		far = append(far, node.peer)
+	}
+	set("region", m.site)
+	set("grpc", m.grpc)
+	set("data", c.path("data", m.name))
+	set("shards", s.Shards)
+	set("founders", strings.Join(founders, ","))
+	set("far", strings.Join(far, ","))
+	set("admin-token-file", c.path("certs", certs.TokenFile))
+	set("manual-failover", s.ManualFailover)
+	set("proxy-own-site", s.Partitionable)
+	set("memory", cmp.Or(s.Memory, memory.Share(2*s.Nodes).String()))
+	if found, err := s.find(witness); err == nil {
+		set("witness", found[0].peer)
+	}
+	for _, setting := range s.Settings {
+		arguments = append(arguments, "--"+setting)
+	}
+	return append([]string{"node"}, arguments...)
+}

@@ -1,0 +1,102 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+// servingPatience is how long WaitServing gives any one process.
+const servingPatience = 2 * time.Minute
+
+// WaitServing returns once every process that runs has been seen ready, and every such node has said
+// that its region serves, with all its shards and with the link up.
+func (c *Cluster) WaitServing(ctx context.Context) error { return c.waitServing(ctx, false) }
+
+func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
+	layout, err := c.Layout()
+	if err != nil {
+		return err
+	}
+	client, err := layout.HTTPClient()
+	if err != nil {
+		return err
+	}
+	defer client.CloseIdleConnections()
+	processes := layout.Nodes()
+	if layout.Witness != nil {
+		processes = append(processes, *layout.Witness)
+	}
+	for _, p := range processes {
+		for deadline := time.Now().Add(servingPatience); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
+			reason := probe(ctx, client, layout.Token, p)
+			if reason == nil {
+				break
+			}
+			if ctx.Err() != nil || time.Now().After(deadline) {
+				return fmt.Errorf("gave up waiting for %s: %w; its log is %s", p.Name, reason, c.LogPath(p.Name))
+			}
+			for _, other := range processes {
+				if allMustRun && !c.Running(other.Name) {
+					return fmt.Errorf("%s has stopped; %s ends with:\n%s", other.Name, c.LogPath(other.Name), c.LogTail(other.Name, 20))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// probe says why a process does not serve.
+func probe(ctx context.Context, client *http.Client, token string, p Node) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || p.Name == witness {
+		return err
+	}
+	body, err := get(ctx, client, token, p.HTTP+"/v1/status")
+	if err != nil {
+		return err
+	}
+	var status struct {
+		State        string
+		Link         struct{ Up bool }
+		ShardsSilent int `json:"shards_silent"`
+	}
+	if json.Unmarshal(body, &status) != nil || status.State != "serving" || !status.Link.Up || status.ShardsSilent > 0 {
+		return fmt.Errorf("its status is %s", strings.TrimSpace(string(body)))
+	}
+	return nil
+}
+
+func get(ctx context.Context, client *http.Client, token, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	answer, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if err == nil && answer.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers %s: %s", url, answer.Status, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// LogTail returns the last lines of a process's log.
+func (c *Cluster) LogTail(name string, lines int) string {
+	content, err := os.ReadFile(c.LogPath(name))
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return strings.Join(all[max(len(all)-lines, 0):], "\n")
+}

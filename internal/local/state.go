@@ -1,0 +1,85 @@
+package local
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewell.dev/homeport/internal/local/link"
+)
+
+// The sites, and the one process that is at none.
+const (
+	east     = "east"
+	west     = "west"
+	witness  = "witness"
+	linkName = "link"
+)
+
+// Ports is how many ports a cluster may use, from its base port up. A node has three in a row.
+const Ports = 1000
+
+// MostNodes is how many nodes of a region those ports have room for.
+const MostNodes = 150
+
+const (
+	westPorts    = 3 * MostNodes
+	witnessPorts = 990
+	linkPort     = Ports - 1
+)
+
+// state is local.json.
+type state struct {
+	Options
+	Name   string
+	Added  map[string]int // nodes beyond the founders, by region
+	Blocks []link.Block
+}
+
+// member is a node or the witness.
+type member struct {
+	name, site       string
+	http, grpc, peer string
+}
+
+func (s *state) address(port int) string { return fmt.Sprintf("127.0.0.1:%d", s.BasePort+port) }
+
+func (s *state) region(region string) []member {
+	members := make([]member, s.Nodes+s.Added[region])
+	for i := range members {
+		port := 3 * i
+		if region == west {
+			port += westPorts
+		}
+		members[i] = member{fmt.Sprintf("%s-%d", region, i), region, s.address(port), s.address(port + 1), s.address(port + 2)}
+	}
+	return members
+}
+
+func (s *state) members() []member {
+	members := slices.Concat(s.region(east), s.region(west))
+	if !s.NoWitness {
+		members = append(members, member{name: witness, site: witness, http: s.address(witnessPorts), peer: s.address(witnessPorts + 1)})
+	}
+	return members
+}
+
+func (s *state) find(target string) ([]member, error) {
+	found := slices.DeleteFunc(s.members(), func(m member) bool { return m.name != target && m.site != target })
+	switch {
+	case len(found) > 0:
+		return found, nil
+	case target == witness:
+		return nil, fmt.Errorf("this cluster has no witness")
+	}
+	return nil, fmt.Errorf("%q is not in this cluster: name a node such as east-0, a region, or the witness", target)
+}
+
+func otherRegion(region string) (string, error) {
+	switch region {
+	case east:
+		return west, nil
+	case west:
+		return east, nil
+	}
+	return "", fmt.Errorf("region %q is neither east nor west", region)
+}

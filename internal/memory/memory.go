@@ -1,0 +1,83 @@
+// Package memory divides a node's memory budget between the store and Go's heap.
+package memory
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	system "github.com/pbnjay/memory"
+)
+
+// Bytes is a size that reads and prints as people write it, such as "512MiB". It is a pflag.Value.
+type Bytes uint64
+
+// LeastBudget is the smallest budget that a node runs on.
+const LeastBudget Bytes = 128 << 20
+
+func (b Bytes) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(b)), " ", "") }
+
+// Type names the value in a flag's help.
+func (*Bytes) Type() string { return "size" }
+
+// Set parses a size.
+func (b *Bytes) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	*b = Bytes(n)
+	return err
+}
+
+// Share is the default budget of each of so many nodes on this machine, or in this container. Half
+// of the memory is left to the kernel, whose cache holds the store's files still compressed.
+func Share(nodes int) Bytes {
+	const most = 8 << 30
+	total := system.TotalMemory()
+	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
+		if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
+}
+
+// Store is the part of a budget that goes to the store's cache and memtables.
+func Store(budget Bytes) Bytes { return budget / 2 }
+
+// Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
+//
+// The live heap is small, since the store's memory is outside it, and by default Go would collect
+// each time that little was allocated again. Every collection shows in the slowest requests, so the
+// heap is given a fixed room for garbage instead.
+func Govern(ctx context.Context, budget Bytes) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		limit := budget - budget/16
+		if storeIsOffHeap {
+			limit -= Store(budget)
+		}
+		debug.SetMemoryLimit(int64(limit))
+	}
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	room := uint64(min(budget/8, 512<<20))
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for current := uint64(0); ; {
+		metrics.Read(live)
+		// A change stops the world, so it is made only when the room is far off.
+		percent := max(100*room/max(live[0].Value.Uint64(), 16<<20), 100)
+		if percent > current+current/2 || percent < current-current/4 {
+			current = percent
+			debug.SetGCPercent(int(percent))
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
