@@ -27,6 +27,7 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 
 	group(root, "Measure and check it:", []*cobra.Command{
 		// bench, check
+		recordCommand(),
 		checkCommand(),
 	})
 	return root

@@ -41,6 +41,8 @@ func Check(h *History) *Report {
 	c.checkCuts()
 
 	c.sortByTenant()
+	// Tenants that the cluster had before the recording are compared between the regions, no more.
+	maps.DeleteFunc(c.tenants, func(_ string, t *tenant) bool { return len(t.calls) == 0 || t.calls[0].Final })
 	names := slices.Sorted(maps.Keys(c.tenants))
 	for _, name := range names {
 		c.tenants[name].buildOrder()

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/history/recorder"
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+type recording struct {
+	cluster            string
+	load               recorder.Load
+	duration, recovery time.Duration
+	lostDisks          []string
+	falseWord          bool
+}
+
+func recordCommand() *cobra.Command {
+	r := recording{load: recorder.Load{Reconcile: true}}
+	cmd := &cobra.Command{
+		Use:   "record HISTORY",
+		Short: "Load a cluster while you break it, and judge what its clients saw",
+		Long: `Record creates tenants of its own in a running cluster and sends them contended writes, retries
+and reads over HTTP, through every node. Meanwhile, kill, freeze and cut off whatever you like.
+When the time is up it waits for the cluster to recover, reads the logs, the ledger and the records
+of both regions, saves the history, and judges it as "homeport check" does.
+
+Only this machine's clock is used. Nothing else may write to the cluster while it comes to rest.`,
+		Example: `  homeport record history.jsonl --cluster cluster.json --for 5m
+  homeport record history.jsonl --cluster cluster.json --lost-disks east`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return r.run(cmd.Context(), cmd.OutOrStdout(), args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&r.cluster, "cluster", "cluster.json", "the file that says where the nodes are")
+	flags.DurationVar(&r.duration, "for", time.Minute, "how long to send load")
+	flags.DurationVar(&r.recovery, "recovery", 3*time.Minute, "how long the cluster then has to recover")
+	flags.IntVar(&r.load.Rate, "rate", 500, "requests a second")
+	flags.IntVar(&r.load.Tenants, "tenants", 64, "tenants to start with")
+	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil, "regions in which you will destroy most copies of a shard; reported losses there are then allowed")
+	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
+	return cmd
+}
+
+func (r *recording) run(ctx context.Context, out io.Writer, path string) error {
+	rec, err := r.newRecorder()
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	loading, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	stop, err := rec.Run(loading, r.load)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	fmt.Fprintf(out, "recording tenants %s-* for %v\n", r.load.Prefix, r.duration)
+	<-loading.Done()
+	stop()
+
+	fmt.Fprintf(out, "waiting up to %v for the cluster to recover\n", r.recovery)
+	recovering, cancel := context.WithTimeout(ctx, r.recovery)
+	defer cancel()
+	h, unfinished := rec.Finish(recovering)
+	if err := errors.Join(unfinished, h.Write(file), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(printVerdict(out, history.Check(h)), rec.Surprises())
+}
+
+func (r *recording) newRecorder() (*recorder.Recorder, error) {
+	if r.load.Rate < 1 || r.load.Tenants < 1 {
+		return nil, errors.New("--rate and --tenants must be at least 1")
+	}
+	layout, err := local.Read(r.cluster)
+	if err != nil {
+		return nil, err
+	}
+	rec, err := recorder.New(layout)
+	if err != nil {
+		return nil, err
+	}
+	r.load.Seed = uint64(time.Now().UnixMilli())
+	r.load.Prefix = fmt.Sprintf("audit-%x", r.load.Seed)
+	for _, region := range r.lostDisks {
+		if _, err := pb.ParseRegion(region); err != nil {
+			return nil, fmt.Errorf("--lost-disks: %w", err)
+		}
+		rec.Fault(history.LostDisks, region)
+	}
+	if r.falseWord {
+		rec.Fault(history.FalseWord, "")
+	}
+	return rec, nil
+}

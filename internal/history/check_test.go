@@ -1,0 +1,234 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	replayed   = pb.StrandedState_STRANDED_STATE_REPLAYED
+	discarded  = pb.StrandedState_STRANDED_STATE_DISCARDED
+	superseded = pb.StrandedState_STRANDED_STATE_SUPERSEDED
+)
+
+// judge checks a changed story, by way of the file format.
+func judge(t *testing.T, change func(*story)) *Report {
+	t.Helper()
+	s := newStory()
+	change(s)
+	h, err := s.observed()
+	var file bytes.Buffer
+	if err == nil {
+		err = h.Write(&file)
+	}
+	if err == nil {
+		h, err = Read(&file)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Check(h)
+}
+
+func TestAllowed(t *testing.T) {
+	for name, change := range map[string]func(*story){
+		"the story itself":              func(*story) {},
+		"a stale read":                  func(s *story) { s.get(pb.East, "a", "", found("1", "etag-1.1")) },
+		"a list of the stranded branch": func(s *story) { s.list(pb.East, 3, record("a", "3", "etag-1.3"), record("b", "2", "etag-1.2")) },
+		"a repeat under a later epoch":  func(s *story) { s.commit(pb.West, "k1", put("a", "1"), acknowledged(1, 1)) },
+		"an unknown write that is not applied": func(s *story) {
+			s.commit(pb.West, "k5", put("c", "5"), unknown())
+		},
+		"an unanswered write that is applied late": func(s *story) {
+			s.commit(pb.West, "k6", put("c", "6"), nil)
+			s.commit(pb.West, "k5", put("c", "5"), acknowledged(2, 5))
+			s.survives(put("c", "5"))
+			s.survives(put("c", "6"))
+		},
+		"an unknown delete like an earlier one": func(s *story) {
+			s.commit(pb.West, "", put("b", ""), unknown())
+			s.survives(put("b", ""))
+		},
+		"a late answer under the old epoch": func(s *story) { s.a3.End = s.now },
+		"an old epoch after a false word": func(s *story) {
+			s.fault(FalseWord, "")
+			s.a3.End = s.now + time.Second
+			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+		},
+		"a reported loss": func(s *story) {
+			s.fault(LostDisks, "east")
+			s.vanishes()
+			s.inBoth(func(e *ending) { e.takeover.LossWindows = []*pb.LossWindow{{Log: "east.0", AfterOffset: 2}} })
+		},
+		"a trimmed log": func(s *story) { s.inBoth(func(e *ending) { e.logs[pb.East] = e.logs[pb.East][1:] }) },
+		"a forced replay": func(s *story) {
+			s.resolve(&pb.ResolveRequest{Force: true}, replayed)
+			s.survives(put("a", "3"))
+			s.ledgerSays(replayed)
+		},
+		"a retry of a stranded write": func(s *story) {
+			s.commit(pb.West, "k3", put("a", "3"), acknowledged(2, 5))
+			s.survives(put("a", "3"))
+			s.ledgerSays(superseded)
+		},
+		"a failed precondition": func(s *story) {
+			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-1.1"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := judge(t, change).Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+var violations = []struct {
+	rule   Rule
+	name   string
+	change func(*story)
+}{
+	{ruleSaved, "a write vanishes", (*story).vanishes},
+	{ruleSaved, "a write vanishes with the other region's disks", func(s *story) { s.fault(LostDisks, "west"); s.vanishes() }},
+	{ruleSaved, "a deleted record is back in the end", func(s *story) {
+		s.get(pb.West, "b", "", found("2", "etag-1.2")).Final = true
+	}},
+	{ruleBoth, "a both write is stranded", func(s *story) { s.a3.Request.GetCommit().Both = true }},
+	{ruleBoth, "the survivor had a stranded write", func(s *story) { s.get(pb.West, "a", "", found("3", "etag-1.3")) }},
+	{ruleLedger, "an item is there twice", func(s *story) {
+		s.inBoth(func(e *ending) { e.ledger = append(e.ledger, e.ledger[0]); e.takeover.StrandedWrites++ })
+	}},
+	{ruleLedger, "an item has the wrong before", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Before = nil }) }},
+	{ruleLedger, "an item has the wrong current", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Current = nil }) }},
+	{ruleLedger, "the takeover miscounts", func(s *story) { s.inBoth(func(e *ending) { e.takeover.StrandedWrites = 0 }) }},
+	{ruleResolution, "an item is discarded unasked", func(s *story) { s.ledgerSays(discarded) }},
+	{ruleResolution, "a discard is forgotten", func(s *story) { s.resolve(&pb.ResolveRequest{Discard: true}, discarded) }},
+	{ruleResolution, "a stranded write is merged", func(s *story) { s.survives(put("a", "3")) }},
+	{ruleResolution, "a replay overwrites without force", func(s *story) {
+		s.resolve(&pb.ResolveRequest{}, replayed)
+		s.survives(put("a", "3"))
+		s.ledgerSays(replayed)
+	}},
+	{ruleTenantKept, "a tenant vanishes", func(s *story) {
+		s.call(pb.East, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "gone"}}}, s.Calls[0].Response)
+	}},
+	{ruleOneWriter, "east writes under an even epoch", func(s *story) {
+		s.inBoth(func(e *ending) {
+			e.logs[pb.East], e.logs[pb.West] = append(e.logs[pb.East], entry(9, 2, 4, put("b", ""))), e.logs[pb.West][:1]
+		})
+	}},
+	{ruleFence, "the old owner acknowledges a write", func(s *story) { s.a3.Start, s.a3.End = s.now, s.now }},
+	{ruleFence, "the old owner acknowledges a repeat", func(s *story) { s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3)) }},
+	{ruleEpochHeader, "a stale epoch is accepted", func(s *story) { s.a4.Request.GetCommit().Epoch = 1 }},
+	{ruleOrder, "a sequence number is used twice", func(s *story) {
+		s.inBoth(func(e *ending) { e.logs[pb.East][2].Stranded = false })
+	}},
+	{ruleOrder, "a sequence number is skipped", func(s *story) {
+		s.inBoth(func(e *ending) { e.tenant.Seq++ })
+		s.commit(pb.West, "k5", put("c", "5"), acknowledged(2, 6))
+		s.survives(put("c", "5"))
+	}},
+	{ruleAsked, "a write comes from nowhere", func(s *story) { s.survives(put("c", "5")) }},
+	{ruleOnce, "a repeat is applied again", func(s *story) {
+		s.commit(pb.West, "k1", put("a", "1"), acknowledged(2, 5))
+		s.survives(put("a", "1"))
+	}},
+	{ruleOnce, "a delete is applied twice", func(s *story) { s.survives(put("b", "")) }},
+	{ruleOnce, "a repeat is refused", func(s *story) {
+		s.commit(pb.West, "k4", s.a4.Request.GetCommit().Ops[0], refused(pb.Code_CODE_PRECONDITION_FAILED))
+	}},
+	{ruleCondition, "a stranded ETag matches", func(s *story) { s.a4.Request.GetCommit().Ops[0].IfMatch = "etag-1.3" }},
+	{ruleCondition, "a present record counts as absent", func(s *story) { s.deleteB.Request.GetCommit().Ops[0].IfAbsent = true }},
+	{ruleLinear, "a later write comes first", func(s *story) { s.a1.Start, s.a1.End = s.b2.End+1, s.b2.End+2 }},
+	{ruleLinear, "a true precondition fails", failsTrueCondition},
+	{rulePrefix, "a read invents a document", func(s *story) { s.get(pb.West, "a", "", found("9", "etag-1.1")) }},
+	{rulePrefix, "a read comes before its write", func(s *story) { s.inCut(s.get(pb.West, "a", "", found("4", "etag-2.3"))) }},
+	{rulePrefix, "a list skips a write", func(s *story) { s.list(pb.West, 2, record("b", "2", "etag-1.2")) }},
+	{rulePrefix, "a list is half undone", func(s *story) { s.list(pb.East, 3, record("a", "1", "etag-1.1"), record("b", "2", "etag-1.2")) }},
+	{ruleToken, "a token is ignored", func(s *story) { s.get(pb.East, "a", "token-2.3", found("1", "etag-1.1")) }},
+	{ruleToken, "a stranded token is served", func(s *story) { s.get(pb.West, "a", "token-1.3", found("4", "etag-2.3")) }},
+	{ruleToken, "a good token is called stranded", func(s *story) { s.get(pb.West, "b", "token-1.2", refused(pb.Code_CODE_STRANDED)) }},
+	{ruleToken, "a read's token is ignored", func(s *story) {
+		s.get(pb.West, "a", "", found("4", "etag-2.3")).Response.GetGet().Token = "seen"
+		s.get(pb.East, "a", "seen", found("1", "etag-1.1"))
+	}},
+	{ruleUnique, "a token is reused", func(s *story) { s.a4.Response.GetCommit().Token = "token-1.3" }},
+	{ruleUnique, "an ETag is reused", func(s *story) { s.a4.Response.GetCommit().Etag = "etag-1.3" }},
+	{ruleLogStable, "an offset is reused", func(s *story) {
+		s.call(pb.East, &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East}}},
+			&pb.Response{Body: &pb.Response_ReadLog{ReadLog: &pb.ReadLogResponse{Items: []*pb.LogEntry{entry(2, 1, 2, put("b", "9"))}}}})
+	}},
+	{ruleNotQueued, "a refused write is applied", func(s *story) {
+		s.commit(pb.East, "k5", put("c", "5"), refused(pb.Code_CODE_OWNER_UNREACHABLE))
+		s.survives(put("c", "5"))
+	}},
+	{ruleNotQueued, "a far write waits out the cut", func(s *story) {
+		s.inCut(s.commit(pb.East, "k5", put("c", "5"), unknown()))
+		s.survives(put("c", "5"))
+	}},
+	{ruleCutServes, "a cut fences a region", func(s *story) {
+		for i := range 2 * enoughTries {
+			s.inCut(s.commit(pb.East, "", put("c", fmt.Sprint(i)), refused(pb.Code_CODE_FENCED)))
+		}
+	}},
+	{ruleCutReported, "lag reads zero in a cut", func(s *story) {
+		s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}},
+			&pb.Response{Body: &pb.Response_Status{Status: &pb.StatusResponse{Link: &pb.Link{}}}}))
+	}},
+	{ruleConverged, "the records differ", func(s *story) { s.final[pb.West].records["z"] = record("z", "0", "etag") }},
+	{ruleConverged, "the digests differ", func(s *story) { s.final[pb.West].digest = "other" }},
+	{ruleConverged, "the ledgers differ", func(s *story) { s.final[pb.West].ledger = nil }},
+	{ruleConverged, "the logs differ", func(s *story) { s.final[pb.West].logs[pb.East][2].Stranded = false }},
+	{ruleNeverLess, "a node restarts and shows less", func(s *story) {
+		s.get(pb.West, "a", "", found("4", "etag-2.3"))
+		s.fault(Crash, "west-0")
+		s.get(pb.West, "a", "", found("1", "etag-1.1"))
+	}},
+	{ruleLoss, "a loss is not reported", func(s *story) { s.fault(LostDisks, "east"); s.vanishes() }},
+}
+
+func failsTrueCondition(s *story) {
+	s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-2.3"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
+}
+
+func TestViolations(t *testing.T) {
+	for _, v := range violations {
+		t.Run(v.name, func(t *testing.T) {
+			if report := judge(t, v.change); report.Broken[v.rule] == 0 || report.Holds(string(v.rule[:2])) {
+				t.Errorf("want a violation of %q, got: %v", v.rule, report.Err())
+			}
+		})
+	}
+}
+
+func TestEvidenceIsSmallest(t *testing.T) {
+	report := judge(t, func(s *story) {
+		for seq := range uint64(200) {
+			op := put("c", fmt.Sprint(100+seq))
+			s.commit(pb.West, "", op, acknowledged(2, 5+seq))
+			s.survives(op)
+		}
+		failsTrueCondition(s)
+	})
+	if len(report.Violations) != 1 || len(report.Violations[0].Evidence) != 2 {
+		t.Fatalf("want one violation, shown by a write and the refusal; got: %v", report.Err())
+	}
+}
+
+func TestAnUnfinishedHistoryProvesNothing(t *testing.T) {
+	if report := Check(&newStory().History); report.Holds("P5") {
+		t.Error("a history without final observations passed")
+	}
+}
+
+func TestReadNamesTheBadLine(t *testing.T) {
+	_, err := Read(strings.NewReader(`{"fault":{"start":1,"kind":"cut"}}` + "\n" + `{"call":{"region":"north"}}`))
+	if err == nil || !strings.HasPrefix(err.Error(), "line 2:") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,188 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// route is a request as the HTTP contract spells it.
+type route struct {
+	method, path string
+	query        url.Values
+	header       http.Header
+	body         []byte
+	// answer is the field of pb.Response that a success fills.
+	answer string
+}
+
+func newRoute(method, path, answer string) *route {
+	return &route{method: method, path: "/v1" + path, answer: answer, query: url.Values{}, header: http.Header{}}
+}
+
+func get(path, answer string) *route { return newRoute(http.MethodGet, path, answer) }
+
+func post(path, answer string, body object) *route {
+	return newRoute(http.MethodPost, path, answer).send(body)
+}
+
+type object = map[string]any
+
+func (r *route) send(body object) *route {
+	r.body, _ = json.Marshal(body) // it holds only strings, booleans and JSON documents
+	return r
+}
+
+func (r *route) with(name, value string) *route {
+	if value != "" {
+		r.query.Set(name, value)
+	}
+	return r
+}
+
+func (r *route) page(cursor string, limit uint32) *route {
+	return r.with("cursor", cursor).with("limit", number(uint64(limit)))
+}
+
+// set does not put the name in canonical form. If it did, net/http would see an Idempotency-Key
+// and send the request again by itself, and one call would be two attempts.
+func (r *route) set(name, value string) *route {
+	if value != "" {
+		r.header[name] = []string{value}
+	}
+	return r
+}
+
+func number(n uint64) string {
+	if n == 0 {
+		return ""
+	}
+	return strconv.FormatUint(n, 10)
+}
+
+func routeOf(request *pb.Request) *route {
+	switch body := request.Body.(type) {
+	case *pb.Request_Commit:
+		return commitRoute(body.Commit)
+	case *pb.Request_Get:
+		return get("/tenants/"+body.Get.Tenant+"/records/"+body.Get.Key, "get").set("homeport-after", body.Get.After)
+	case *pb.Request_List:
+		l := body.List
+		return get("/tenants/"+l.Tenant+"/records", "list").with("prefix", l.Prefix).page(l.Cursor, l.Limit).set("homeport-after", l.After)
+	case *pb.Request_CreateTenant:
+		c := body.CreateTenant
+		return newRoute(http.MethodPut, "/tenants/"+c.Tenant, "create_tenant").send(object{"home": c.Home.Name()})
+	case *pb.Request_GetTenant:
+		return get("/tenants/"+body.GetTenant.Tenant, "tenant")
+	case *pb.Request_ListTenants:
+		l := body.ListTenants
+		return get("/tenants", "list_tenants").with("owner", l.Owner.Name()).page(l.Cursor, l.Limit)
+	case *pb.Request_ReadLog:
+		l := body.ReadLog
+		r := get("/logs/"+pb.LogName(l.Origin, l.Shard), "read_log").page("", l.Limit)
+		if l.After != nil {
+			r.with("after", strconv.FormatUint(*l.After, 10))
+		}
+		return r
+	case *pb.Request_ListStranded:
+		l := body.ListStranded
+		return get("/stranded", "list_stranded").with("tenant", l.Tenant).page(l.Cursor, l.Limit)
+	case *pb.Request_Resolve:
+		if body.Resolve.Discard {
+			return post("/stranded/"+url.PathEscape(body.Resolve.Id)+"/discard", "resolved", object{})
+		}
+		return post("/stranded/"+url.PathEscape(body.Resolve.Id)+"/replay", "resolved", object{"force": body.Resolve.Force})
+	}
+	return operatorRoute(request)
+}
+
+func operatorRoute(request *pb.Request) *route {
+	switch body := request.Body.(type) {
+	case *pb.Request_Status:
+		return get("/status", "status").with("shards", strconv.FormatBool(body.Status.Shards))
+	case *pb.Request_Digest:
+		return get("/digest", "digest")
+	case *pb.Request_ListTakeovers:
+		return get("/takeovers", "list_takeovers")
+	case *pb.Request_ListNodes:
+		return get("/nodes", "list_nodes")
+	case *pb.Request_Move:
+		return post("/moves", "operation", object{"to": body.Move.To.Name(), "tenants": body.Move.Tenants})
+	case *pb.Request_Failover:
+		f, answer := body.Failover, "operation"
+		if f.DryRun {
+			answer = "failover_plan"
+		}
+		return post("/failovers", answer, object{"from": f.From.Name(), "confirm_down": f.ConfirmDown, "dry_run": f.DryRun})
+	case *pb.Request_Failback:
+		return post("/failbacks", "operation", object{"to": body.Failback.To.Name()})
+	case *pb.Request_Vouch:
+		return post("/vouch", "done", object{"for": body.Vouch.For, "accept_risk": body.Vouch.AcceptRisk})
+	case *pb.Request_GetOperation:
+		return get("/operations/"+url.PathEscape(body.GetOperation.Id), "operation")
+	}
+	panic(fmt.Sprintf("the recorder has no route for %v", request))
+}
+
+// commitRoute sends a single operation as a PUT or DELETE of its record.
+func commitRoute(c *pb.CommitRequest) (r *route) {
+	if op := c.Ops[0]; len(c.Ops) == 1 {
+		r = newRoute(http.MethodPut, "/tenants/"+c.Tenant+"/records/"+op.Key, "commit")
+		if r.body = op.Value; len(op.Value) == 0 {
+			r.method = http.MethodDelete
+		}
+		if op.IfMatch != "" {
+			r.set("if-match", `"`+op.IfMatch+`"`)
+		}
+		if op.IfAbsent {
+			r.set("if-none-match", "*")
+		}
+	} else {
+		var ops []object
+		for _, op := range c.Ops {
+			ops = append(ops, opObject(op))
+		}
+		r = post("/tenants/"+c.Tenant+"/commits", "commit", object{"ops": ops})
+	}
+	if c.Both {
+		r.set("homeport-durability", "both")
+	}
+	return r.set("idempotency-key", c.IdempotencyKey).set("homeport-epoch", number(c.Epoch))
+}
+
+func opObject(op *pb.Op) object {
+	o := object{"delete": op.Key}
+	if len(op.Value) > 0 {
+		o = object{"put": op.Key, "value": json.RawMessage(op.Value)}
+	}
+	if op.IfMatch != "" {
+		o["if_match"] = `"` + op.IfMatch + `"`
+	}
+	if op.IfAbsent {
+		o["if_absent"] = true
+	}
+	return o
+}
+
+func (r *route) request(ctx context.Context, base, token string) (*http.Request, error) {
+	target := base + r.path
+	if len(r.query) > 0 {
+		target += "?" + r.query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, r.method, target, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = r.header
+	request.Header.Set("Authorization", "Bearer "+token)
+	if len(r.body) > 0 {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return request, nil
+}

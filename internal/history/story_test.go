@@ -1,0 +1,212 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// story is a small, correct history of the tenant "shop", which each test spoils in one way:
+//
+//	East writes a=1 and b=2. The link is cut, East writes a=3 and dies. West takes over and writes
+//	a=4, then deletes b. East returns, and a=3 is in the ledger.
+type story struct {
+	History
+	now time.Duration
+
+	a1, b2, a3, a4, deleteB *Call
+	cut                     *Fault
+	// final is what each region will show at the end.
+	final map[pb.Region]*ending
+}
+
+type ending struct {
+	tenant   *pb.Tenant
+	records  map[string]*pb.Record
+	logs     map[pb.Region][]*pb.LogEntry
+	ledger   []*pb.StrandedWrite
+	takeover *pb.Takeover
+	tokens   map[string]pb.Code
+	digest   string
+}
+
+func newStory() *story {
+	s := &story{}
+	s.call(pb.East, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East}}},
+		&pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: &pb.CreateTenantResponse{Created: true}}})
+	s.a1 = s.commit(pb.East, "k1", put("a", "1"), acknowledged(1, 1))
+	s.b2 = s.commit(pb.East, "k2", put("b", "2"), acknowledged(1, 2))
+	s.get(pb.West, "b", "token-1.2", found("2", "etag-1.2"))
+	s.cut = &Fault{Start: s.now, End: s.now + 10*time.Second, Kind: Cut}
+	s.Faults = append(s.Faults, s.cut)
+	s.a3 = s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	s.get(pb.East, "a", "token-1.3", found("3", "etag-1.3"))
+	s.now = s.cut.End
+	s.a4 = s.commit(pb.West, "k4", &pb.Op{Key: "a", Value: []byte("4"), IfMatch: "etag-1.1"}, acknowledged(2, 3))
+	s.deleteB = s.commit(pb.West, "", put("b", ""), acknowledged(2, 4))
+	s.get(pb.West, "a", "token-1.3", refused(pb.Code_CODE_STRANDED))
+	s.final = map[pb.Region]*ending{pb.East: newEnding(), pb.West: newEnding()}
+	return s
+}
+
+func newEnding() *ending {
+	e := &ending{
+		tenant:  &pb.Tenant{Name: "shop", Home: pb.East, Owner: pb.West, Epoch: 2, Seq: 4},
+		records: map[string]*pb.Record{"a": {Key: "a", Value: []byte("4"), Etag: "etag-2.3"}},
+		logs: map[pb.Region][]*pb.LogEntry{
+			pb.East: {entry(1, 1, 1, put("a", "1")), entry(2, 1, 2, put("b", "2")), entry(3, 1, 3, put("a", "3"))},
+			pb.West: {entry(1, 2, 3, put("a", "4")), entry(2, 2, 4, put("b", ""))},
+		},
+		ledger: []*pb.StrandedWrite{{
+			Id: "item", Tenant: "shop", Epoch: 1, Seq: 3, Token: "token-1.3", IdempotencyKey: "k3", Term: 2,
+			State: pb.StrandedState_STRANDED_STATE_OPEN,
+			Ops:   []*pb.StrandedOp{{Key: "a", Before: []byte("1"), Value: []byte("3"), Current: []byte("4")}},
+		}},
+		takeover: &pb.Takeover{Term: 2, From: pb.East, StrandedWrites: 1},
+		tokens:   map[string]pb.Code{"token-1.3": pb.Code_CODE_STRANDED},
+	}
+	e.logs[pb.East][2].Stranded = true
+	return e
+}
+
+// inBoth changes how the story ends in both regions.
+func (s *story) inBoth(change func(*ending)) {
+	for _, e := range s.final {
+		change(e)
+	}
+}
+
+// survives adds a last write of West's to the ending.
+func (s *story) survives(op *pb.Op) {
+	s.inBoth(func(e *ending) {
+		e.tenant.Seq++
+		e.logs[pb.West] = append(e.logs[pb.West], entry(e.tenant.Seq, 2, e.tenant.Seq, op))
+		if delete(e.records, op.Key); len(op.Value) > 0 {
+			e.records[op.Key] = &pb.Record{Key: op.Key, Value: op.Value, Etag: fmt.Sprintf("etag-2.%d", e.tenant.Seq)}
+		}
+		e.ledger[0].Ops[0].Current = e.records["a"].GetValue()
+	})
+}
+
+// vanishes takes a=3 out of the log and the ledger.
+func (s *story) vanishes() {
+	s.inBoth(func(e *ending) {
+		e.logs[pb.East], e.ledger, e.takeover.StrandedWrites = e.logs[pb.East][:2], nil, 0
+		e.tokens["token-1.3"] = pb.Code_CODE_LOST
+	})
+}
+
+func (s *story) ledgerSays(state pb.StrandedState) {
+	s.inBoth(func(e *ending) { e.ledger[0].State = state })
+}
+
+func (s *story) fault(kind, target string) {
+	s.Faults = append(s.Faults, &Fault{Start: s.now, End: s.now + time.Minute, Kind: kind, Target: target})
+}
+
+func (s *story) call(region pb.Region, request *pb.Request, response *pb.Response) *Call {
+	c := s.timed(region, request, response)
+	s.Calls = append(s.Calls, c)
+	return c
+}
+
+func (s *story) timed(region pb.Region, request *pb.Request, response *pb.Response) *Call {
+	s.now += 30 * time.Millisecond
+	return &Call{
+		Start: s.now - 20*time.Millisecond, End: s.now - 10*time.Millisecond,
+		Region: region, Node: region.Name() + "-0", Request: request, Response: response,
+	}
+}
+
+func (s *story) commit(region pb.Region, key string, op *pb.Op, response *pb.Response) *Call {
+	commit := &pb.CommitRequest{Tenant: "shop", IdempotencyKey: key, Ops: []*pb.Op{op}}
+	return s.call(region, &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, response)
+}
+
+func (s *story) get(region pb.Region, key, after string, response *pb.Response) *Call {
+	return s.call(region, &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "shop", Key: key, After: after}}}, response)
+}
+
+func (s *story) list(region pb.Region, seq uint64, records ...*pb.Record) *Call {
+	return s.call(region, &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "shop"}}},
+		&pb.Response{Body: &pb.Response_List{List: &pb.ListResponse{Items: records, Epoch: 2, Seq: seq}}})
+}
+
+func (s *story) resolve(request *pb.ResolveRequest, state pb.StrandedState) {
+	request.Id = "item"
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: request}},
+		&pb.Response{Body: &pb.Response_Resolved{Resolved: &pb.StrandedWrite{Id: "item", State: state}}})
+}
+
+// inCut moves a call into the cut, long enough after its start for it to have been noticed.
+func (s *story) inCut(c *Call) { c.Start, c.End = s.cut.Start+5*time.Second, s.cut.Start+6*time.Second }
+
+// observed ends the story with the final observations.
+func (s *story) observed() (*History, error) {
+	return &s.History, s.Observe(func(region pb.Region, request *pb.Request) *Call {
+		return s.timed(region, request, s.final[region].answer(request))
+	})
+}
+
+func (e *ending) answer(request *pb.Request) *pb.Response {
+	response := &pb.Response{}
+	switch body := request.Body.(type) {
+	case *pb.Request_ListTenants:
+		response.Body = &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Items: []*pb.Tenant{e.tenant}}}
+	case *pb.Request_List:
+		page := &pb.ListResponse{Epoch: e.tenant.Epoch, Seq: e.tenant.Seq}
+		for _, key := range slices.Sorted(maps.Keys(e.records)) {
+			page.Items = append(page.Items, e.records[key])
+		}
+		response.Body = &pb.Response_List{List: page}
+	case *pb.Request_Status:
+		response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1}}
+	case *pb.Request_ReadLog:
+		page := &pb.ReadLogResponse{}
+		if body.ReadLog.After == nil {
+			page.Items = e.logs[body.ReadLog.Origin]
+		}
+		response.Body = &pb.Response_ReadLog{ReadLog: page}
+	case *pb.Request_ListStranded:
+		response.Body = &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: e.ledger}}
+	case *pb.Request_ListTakeovers:
+		response.Body = &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: []*pb.Takeover{e.takeover}}}
+	case *pb.Request_Digest:
+		response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{Digest: e.digest, Tenants: 1, Records: uint64(len(e.records))}}
+	case *pb.Request_Get:
+		if code := e.tokens[body.Get.After]; code != 0 {
+			return refused(code)
+		} else if record := e.records[body.Get.Key]; record != nil {
+			return found(string(record.Value), record.Etag)
+		}
+		return refused(pb.Code_CODE_NOT_FOUND)
+	}
+	return response
+}
+
+func put(key, value string) *pb.Op { return &pb.Op{Key: key, Value: []byte(value)} }
+
+func record(key, value, etag string) *pb.Record {
+	return &pb.Record{Key: key, Value: []byte(value), Etag: etag}
+}
+
+func entry(offset, epoch, seq uint64, op *pb.Op) *pb.LogEntry {
+	return &pb.LogEntry{Offset: offset, Kind: "write", Tenant: "shop", Epoch: epoch, Seq: seq, Ops: []*pb.Op{op}}
+}
+
+func acknowledged(epoch, seq uint64) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
+		Epoch: epoch, Seq: seq, Token: fmt.Sprintf("token-%d.%d", epoch, seq), Etag: fmt.Sprintf("etag-%d.%d", epoch, seq),
+	}}}
+}
+
+func found(value, etag string) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{Value: []byte(value), Etag: etag}}}
+}
+
+func refused(code pb.Code) *pb.Response { return pb.Errorf(code, "refused").Response() }
+
+func unknown() *pb.Response { return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "timed out").Response() }
