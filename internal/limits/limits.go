@@ -10,6 +10,8 @@ const (
 	RecordBytes         = 1 << 20
 	CommitOps           = 1000
 	CommitBytes         = 4 << 20 // of all a commit's documents
+	MoveTenants         = 100_000
+	OpaqueBytes         = 1024 // of a token, an ETag, a cursor or an id
 )
 
 // What one page may hold. A page takes at least one item, however large.
@@ -41,4 +43,20 @@ const (
 	RequestBytes  = 6 << 20
 	BatchBytes    = 8 << 20
 	BatchRequests = 4096
+)
+
+// What clients may hold of a node.
+const (
+	ClientConnections = 8192 // on each of HTTP and gRPC
+	HeaderBytes       = 16 << 10
+	StreamRequests    = 1 << 15   // on one stream, from their arrival until their answers are sent
+	StreamUnsentBytes = 64 << 20  // of answers that one stream's client has yet to take
+	NodeUnsentBytes   = 512 << 20 // of answers that all clients have yet to take
+)
+
+// How slow a client may be.
+const (
+	HeaderTime   = 10 * time.Second // for the handshake and a request's headers
+	TransferTime = 30 * time.Second // to send a request, or to take an answer
+	IdleTime     = 2 * time.Minute
 )

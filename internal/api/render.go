@@ -1,0 +1,178 @@
+package api
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// An answer's JSON is its protobuf message, field for field: numbers as numbers, enums by their short
+// names, and bytes, which are always documents, spliced in as they were saved. Neither encoding/json,
+// which compacts a document, nor protojson, which quotes 64-bit numbers, can do that. The same
+// description of each message gives its schema in the OpenAPI document.
+
+// Where JSON differs from protobuf.
+var (
+	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
+	hidden  = set("Credential.secret_hash", "Op.if_match", "Op.if_absent")
+	// omittedIfEmpty are fields that only some answers have.
+	omittedIfEmpty = set("Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
+		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms",
+		"LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
+)
+
+func set(names ...protoreflect.FullName) map[protoreflect.FullName]bool {
+	members := map[protoreflect.FullName]bool{}
+	for _, name := range names {
+		members["homeport.v1."+name] = true
+	}
+	return members
+}
+
+// member is one member of a JSON object.
+type member struct {
+	field    protoreflect.FieldDescriptor
+	name     string
+	optional bool
+	// nullable: an empty document, an unspecified enum and the cursor after the last page are null.
+	nullable bool
+}
+
+var memberCache sync.Map
+
+func membersOf(message protoreflect.MessageDescriptor) []member {
+	if cached, ok := memberCache.Load(message); ok {
+		return cached.([]member)
+	}
+	var members []member
+	for field := range each(message.Fields()) {
+		m := member{field: field, name: string(field.Name()), optional: omittedIfEmpty[field.FullName()]}
+		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind || m.name == "next"
+		if name, ok := renamed[field.FullName()]; ok {
+			m.name = name
+		}
+		if !hidden[field.FullName()] {
+			members = append(members, m)
+		}
+	}
+	memberCache.Store(message, members)
+	return members
+}
+
+func appendMessage(b []byte, message protoreflect.Message) []byte {
+	b = append(b, '{')
+	for _, m := range membersOf(message.Descriptor()) {
+		empty := (m.optional || m.nullable) && !message.Has(m.field)
+		if empty && m.optional {
+			continue
+		}
+		switch b = appendName(b, nameIn(message, m)); {
+		case empty:
+			b = append(b, "null"...)
+		case m.field.IsList():
+			b = append(b, '[')
+			for item := range each(message.Get(m.field).List()) {
+				b = appendValue(appendComma(b), m, item)
+			}
+			b = append(b, ']')
+		default:
+			b = appendValue(b, m, message.Get(m.field))
+		}
+	}
+	return append(b, '}')
+}
+
+// nameIn makes an Op look as it does in a commit, where its key is called "put" or "delete".
+func nameIn(message protoreflect.Message, m member) string {
+	switch {
+	case m.field.FullName() != "homeport.v1.Op.key":
+		return m.name
+	case message.Has(message.Descriptor().Fields().ByName("value")):
+		return "put"
+	}
+	return "delete"
+}
+
+func appendValue(b []byte, m member, value protoreflect.Value) []byte {
+	switch m.field.Kind() {
+	case protoreflect.MessageKind:
+		return appendMessage(b, value.Message())
+	case protoreflect.BytesKind:
+		return append(b, value.Bytes()...)
+	case protoreflect.StringKind:
+		if m.name == "etag" {
+			return appendString(b, quoteETag(value.String()))
+		}
+		return appendString(b, value.String())
+	case protoreflect.EnumKind:
+		return appendString(b, enumName(m.field.Enum(), value.Enum()))
+	case protoreflect.BoolKind:
+		return strconv.AppendBool(b, value.Bool())
+	case protoreflect.DoubleKind:
+		return strconv.AppendFloat(b, value.Float(), 'f', -1, 64)
+	case protoreflect.Int64Kind, protoreflect.Int32Kind:
+		return strconv.AppendInt(b, value.Int(), 10)
+	}
+	return strconv.AppendUint(b, value.Uint(), 10)
+}
+
+// enumName returns the last word of a value's name, such as "east" for REGION_EAST.
+func enumName(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
+	value := enum.Values().ByNumber(number)
+	if value == nil {
+		return strconv.Itoa(int(number))
+	}
+	name := string(value.Name())
+	return strings.ToLower(name[strings.LastIndexByte(name, '_')+1:])
+}
+
+// appendComma separates what comes next from what came before, if anything did.
+func appendComma(b []byte) []byte {
+	if last := b[len(b)-1]; last == '{' || last == '[' {
+		return b
+	}
+	return append(b, ',')
+}
+
+func appendName(b []byte, name string) []byte {
+	return append(append(append(appendComma(b), '"'), name...), '"', ':')
+}
+
+func appendString(b []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	for _, c := range []byte(strings.ToValidUTF8(s, "\uFFFD")) {
+		switch {
+		case c == '"' || c == '\\':
+			b = append(b, '\\', c)
+		case c < ' ':
+			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		default:
+			b = append(b, c)
+		}
+	}
+	return append(b, '"')
+}
+
+// extend adds a member to the object at the end of b. An empty value is null.
+func extend(b []byte, name, value string) []byte {
+	b = appendName(b[:len(b)-1], name)
+	if value == "" {
+		return append(b, "null}"...)
+	}
+	return append(appendString(b, value), '}')
+}
+
+// quoteETag gives an ETag the quotes that it has everywhere over HTTP.
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+// unquoteETag leaves an ETag without quotes as it is. One that is only quotes stays so and matches
+// nothing, since an empty one would be no condition at all.
+func unquoteETag(etag string) string {
+	if len(etag) > 2 && etag[0] == '"' && etag[len(etag)-1] == '"' && etag != `"*"` {
+		return etag[1 : len(etag)-1]
+	}
+	return etag
+}

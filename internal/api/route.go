@@ -1,0 +1,114 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// route is one operation under /v1. It is both served and documented from this.
+type route struct {
+	method, path string
+	id, summary  string
+	parameters   []*parameter
+	// takes is a value of the body's type, or nil.
+	takes any
+	// gives is the answer for each status of success.
+	gives map[int]shape
+
+	request func(*input) *pb.Request
+	// answer may be nil if the response's message is the answer, and there is one status.
+	answer func(http.ResponseWriter, *input, *pb.Response)
+}
+
+func (r *route) status() int {
+	if r.gives[http.StatusAccepted] != nil {
+		return http.StatusAccepted
+	}
+	return http.StatusOK
+}
+
+func ok(s shape) map[int]shape { return map[int]shape{http.StatusOK: s} }
+
+type parameter = huma.Param
+
+const (
+	tokenHeader       = "Homeport-Token"
+	unconfirmedHeader = "Homeport-Unconfirmed"
+)
+
+var (
+	tenantParameter = inPath("tenant", "The tenant's name.", nameSchema("acme"))
+	limitParameter  = inQuery("limit", "The most items in the page. Any page may be short; only a null `next` marks the end.",
+		&huma.Schema{Type: "integer", Minimum: new(1.0), Maximum: new(float64(limits.PageItems)), Default: limits.DefaultPageItems})
+	cursorParameter = inQuery("cursor", "The `next` of the page before.", textSchema(limits.OpaqueBytes))
+	waitParameter   = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
+		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
+	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.", textSchema(limits.OpaqueBytes))
+)
+
+func inPath(name, about string, schema *huma.Schema) *parameter {
+	return &parameter{In: "path", Name: name, Description: about, Schema: schema, Required: true}
+}
+
+func inQuery(name, about string, schema *huma.Schema) *parameter {
+	return &parameter{In: "query", Name: name, Description: about, Schema: schema}
+}
+
+func inHeader(name, about string, schema *huma.Schema) *parameter {
+	return &parameter{In: "header", Name: name, Description: about, Schema: schema}
+}
+
+func nameSchema(example string) *huma.Schema {
+	return &huma.Schema{Type: "string", Pattern: "^[A-Za-z0-9._:-]+$", MinLength: new(1), MaxLength: new(limits.NameLength),
+		Not: &huma.Schema{Enum: []any{".", ".."}}, Examples: []any{example}}
+}
+
+func textSchema(most int) *huma.Schema { return &huma.Schema{Type: "string", MaxLength: &most} }
+
+func enumSchema(values ...any) *huma.Schema { return &huma.Schema{Type: "string", Enum: values} }
+
+// window is a page of a short list that the backend gives whole. Its cursor is an index.
+type window struct{ from, limit int }
+
+func (in *input) window() window {
+	from, err := strconv.ParseUint(cmp.Or(in.text(cursorParameter), "0"), 10, 31)
+	if err != nil {
+		in.refuse(invalid("the cursor is not the `next` of a page of this list"))
+	}
+	return window{from: int(from), limit: int(in.limit())}
+}
+
+func (v window) respond(w http.ResponseWriter, count int, appendItem func(b []byte, i int) []byte) {
+	b, next := []byte(`{"items":[`), ""
+	for i := v.from; i < min(count, v.from+v.limit); i++ {
+		b = appendItem(appendComma(b), i)
+	}
+	if v.from+v.limit < count {
+		next = strconv.Itoa(v.from + v.limit)
+	}
+	respondJSON(w, http.StatusOK, extend(append(b, "]}"...), "next", next))
+}
+
+// shortList is a route for a request that takes nothing and gives all its items at once.
+func shortList(path, id, summary string, request *pb.Request, response proto.Message) *route {
+	items := response.ProtoReflect().Descriptor().Fields().ByName("items")
+	return &route{
+		method: "GET", path: path, id: id, summary: summary,
+		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(withNext(message(response))),
+		request: func(in *input) *pb.Request {
+			in.window()
+			return request.CloneVT()
+		},
+		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
+			list := bodyOf(response).Get(items).List()
+			in.window().respond(w, list.Len(), func(b []byte, i int) []byte { return appendMessage(b, list.Get(i).Message()) })
+		},
+	}
+}

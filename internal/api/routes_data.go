@@ -1,0 +1,220 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var (
+	keyParameter    = inPath("key", "The record's key.", nameSchema("order-1"))
+	ownerParameter  = inQuery("owner", "Only the tenants that this region owns.", enumSchema("east", "west", ""))
+	prefixParameter = inQuery("prefix", "Only keys that start with this.",
+		&huma.Schema{Type: "string", Pattern: "^[A-Za-z0-9._:-]*$", MaxLength: new(limits.NameLength)})
+
+	idempotencyParameter = inHeader("Idempotency-Key", "A repeat returns the first answer and writes nothing.",
+		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
+	epochParameter      = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Minimum: new(0.0)})
+	durabilityParameter = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
+	ifMatchParameter    = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", MinLength: new(1)})
+	ifAbsentParameter   = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
+	ifChangedParameter  = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.", &huma.Schema{Type: "string"})
+
+	commitParameters = []*parameter{tenantParameter, idempotencyParameter, epochParameter, durabilityParameter}
+	recordParameters = slices.Concat(commitParameters, []*parameter{keyParameter, ifMatchParameter, ifAbsentParameter})
+)
+
+func dataRoutes() []*route {
+	const tenant, record = "/v1/tenants/{tenant}", "/v1/tenants/{tenant}/records/{key}"
+	saved := ok(withHeaders(message(&pb.CommitResponse{}), "ETag", tokenHeader))
+	return []*route{{
+		method: "PUT", path: tenant, id: "createTenant", summary: "Create a tenant. Safe to repeat.",
+		parameters: []*parameter{tenantParameter}, takes: newTenant{},
+		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
+		request: createTenant, answer: answerCreation,
+	}, {
+		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
+		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
+	}, {
+		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
+		parameters: []*parameter{ownerParameter, limitParameter, cursorParameter}, gives: ok(message(&pb.ListTenantsResponse{})), request: listTenants,
+	}, {
+		method: "PUT", path: record, id: "putRecord", summary: "Save a JSON document of up to 1 MiB.",
+		parameters: recordParameters, takes: json.RawMessage{}, gives: saved, request: putRecord, answer: answerCommit,
+	}, {
+		method: "DELETE", path: record, id: "deleteRecord", summary: "Delete a record, whether or not it exists.",
+		parameters: recordParameters, gives: saved, request: deleteRecord, answer: answerCommit,
+	}, {
+		method: "POST", path: tenant + "/commits", id: "commit", summary: "Apply up to 1,000 operations, all or none.",
+		parameters: commitParameters, takes: commit{}, gives: saved, request: postCommit, answer: answerCommit,
+	}, {
+		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
+		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifMatchParameter, ifChangedParameter},
+		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, unconfirmedHeader), http.StatusNotModified: nothing},
+		request:    getRecord, answer: answerRecord,
+	}, {
+		method: "GET", path: tenant + "/records", id: "listRecords", summary: "List records in key order. A page shows one prefix of the tenant's order.",
+		parameters: []*parameter{tenantParameter, prefixParameter, limitParameter, cursorParameter, afterParameter, waitParameter},
+		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader)), request: listRecords, answer: answerRecords,
+	}}
+}
+
+type newTenant struct {
+	Home string `json:"home" enum:"east,west"`
+}
+
+func createTenant(in *input) *pb.Request {
+	var body newTenant
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
+		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home)}}}
+}
+
+func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
+	status := http.StatusOK
+	if response.GetCreateTenant().GetCreated() {
+		status = http.StatusCreated
+	}
+	respondJSON(w, status, appendMessage(nil, response.GetCreateTenant().GetTenant().ProtoReflect()))
+}
+
+func getTenant(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
+		Tenant: in.text(tenantParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+}
+
+func listTenants(in *input) *pb.Request {
+	request := &pb.ListTenantsRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}
+	if owner := in.text(ownerParameter); owner != "" {
+		request.Owner = in.region("owner", owner)
+	}
+	return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: request}}
+}
+
+func putRecord(in *input) *pb.Request {
+	document := in.body(limits.RecordBytes)
+	in.refuse(require(len(document) > 0, "the body must be a JSON document; to remove a record, use DELETE"))
+	return writeRecord(in, document)
+}
+
+func deleteRecord(in *input) *pb.Request { return writeRecord(in, nil) }
+
+func writeRecord(in *input, document []byte) *pb.Request {
+	etag := in.condition(ifMatchParameter)
+	in.refuse(require(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
+	return commitOf(in, &pb.Op{Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*")})
+}
+
+type commit struct {
+	Ops ops `json:"ops" minItems:"1" maxItems:"1000"`
+}
+
+type ops []op
+
+// op is either a put with its value, or a delete.
+type op struct {
+	Put         *string         `json:"put,omitempty" nullable:"true" doc:"The key to save the value under."`
+	Value       json.RawMessage `json:"value,omitempty" doc:"Any JSON document, kept byte for byte."`
+	Delete      *string         `json:"delete,omitempty" nullable:"true" doc:"The key to delete."`
+	IfMatch     *string         `json:"if_match,omitempty" nullable:"true" doc:"As the header If-Match."`
+	IfNoneMatch *string         `json:"if_none_match,omitempty" nullable:"true" pattern:"^\\*$" doc:"As the header If-None-Match."`
+}
+
+func (o *ops) UnmarshalJSON(array []byte) (err error) {
+	*o, err = decodeArray[op](array, limits.CommitOps, errTooManyOps)
+	return err
+}
+
+func postCommit(in *input) *pb.Request {
+	in.refuse(require(in.text(ifMatchParameter) == "" && in.text(ifAbsentParameter) == "",
+		`a commit's conditions go in its operations, as "if_match" or "if_none_match"`))
+	var body commit
+	in.decode(limits.RequestBytes, &body)
+	translated := make([]*pb.Op, len(body.Ops))
+	for i, o := range body.Ops {
+		if (o.Put == nil) == (o.Delete == nil) || (o.Put == nil) != (o.Value == nil) {
+			in.refuse(invalid(`operation %d must be {"put": KEY, "value": DOCUMENT} or {"delete": KEY}`, i))
+			return commitOf(in)
+		}
+		translated[i] = &pb.Op{Key: *cmp.Or(o.Put, o.Delete), Value: o.Value, IfAbsent: o.IfNoneMatch != nil}
+		in.refuse(require(o.IfNoneMatch == nil || *o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
+		if o.IfMatch != nil {
+			in.refuse(require(*o.IfMatch != "", `"if_match" is empty; give it an ETag or leave it out`))
+			translated[i].IfMatch = unquoteETag(*o.IfMatch)
+		}
+	}
+	return commitOf(in, translated...)
+}
+
+func commitOf(in *input, ops ...*pb.Op) *pb.Request {
+	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
+		IdempotencyKey: in.condition(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
+	if epoch := in.number(epochParameter, 64); epoch != nil {
+		// Zero would mean any epoch. Here it is one that no tenant has, like the largest.
+		request.Epoch = cmp.Or(*epoch, math.MaxUint64)
+	}
+	return &pb.Request{Body: &pb.Request_Commit{Commit: request}}
+}
+
+func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
+	saved := response.GetCommit()
+	if in.http.Method == http.MethodDelete {
+		saved = &pb.CommitResponse{Token: saved.Token, Epoch: saved.Epoch, Seq: saved.Seq}
+	}
+	if in.http.Method == http.MethodPut {
+		w.Header()["ETag"] = []string{quoteETag(saved.Etag)}
+	}
+	w.Header()[tokenHeader] = []string{saved.Token}
+	respondJSON(w, http.StatusOK, appendMessage(make([]byte, 0, 256), saved.ProtoReflect()))
+}
+
+func getRecord(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
+		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+}
+
+func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
+	record := response.GetGet()
+	w.Header()["ETag"] = []string{quoteETag(record.Etag)}
+	w.Header()[tokenHeader] = []string{record.Token}
+	switch wanted := in.http.Header[ifMatchParameter.Name]; {
+	case wanted != nil && !listed(record.Etag, wanted, ""):
+		refuse(w, in.http, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the record has another ETag; read it without If-Match"))
+	case listed(record.Etag, in.http.Header[ifChangedParameter.Name], "W/"):
+		w.WriteHeader(http.StatusNotModified)
+	default:
+		respond(w, http.StatusOK, jsonType, record.Value)
+	}
+}
+
+// listed reports whether a conditional header names an ETag, with or without the prefix.
+func listed(etag string, header []string, prefix string) bool {
+	for _, line := range header {
+		for item := range strings.SplitSeq(line, ",") {
+			if item = unquoteETag(strings.TrimPrefix(strings.TrimSpace(item), prefix)); item == etag || item == "*" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func listRecords(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
+		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter), Limit: in.limit(),
+		After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+}
+
+func answerRecords(w http.ResponseWriter, _ *input, response *pb.Response) {
+	page := response.GetList()
+	w.Header()[tokenHeader] = []string{page.Token}
+	respondJSON(w, http.StatusOK, appendMessage(make([]byte, 0, page.SizeVT()+40*len(page.Items)+100), page.ProtoReflect()))
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var (
+	logParameter    = inPath("name", "The log's name.", &huma.Schema{Type: "string", Pattern: `^(east|west)\.(0|[1-9][0-9]*)$`, Examples: []any{"east.0"}})
+	offsetParameter = inQuery("after", "Read the entries after this offset, and not from the start.", &huma.Schema{Type: "integer", Minimum: new(0.0)})
+)
+
+type logName struct {
+	Name string `json:"name"`
+}
+
+type logNames struct {
+	Items []logName `json:"items"`
+}
+
+func logRoutes() []*route {
+	return []*route{{
+		method: "GET", path: "/v1/logs", id: "listLogs", summary: "List both regions' logs.",
+		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(withNext(goType(logNames{}))),
+		request: listLogs, answer: answerLogs,
+	}, {
+		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
+		parameters: []*parameter{logParameter, offsetParameter, waitParameter, limitParameter, cursorParameter},
+		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
+	}}
+}
+
+func listLogs(in *input) *pb.Request {
+	in.window()
+	return getRoutes(in)
+}
+
+func answerLogs(w http.ResponseWriter, in *input, response *pb.Response) {
+	shards := len(response.GetRoutes().GetShards())
+	in.window().respond(w, 2*shards, func(b []byte, i int) []byte {
+		return extend(append(b, "{}"...), "name", pb.LogName(pb.East+pb.Region(i/shards), uint32(i%shards)))
+	})
+}
+
+func readLog(in *input) *pb.Request {
+	name := in.text(logParameter)
+	region, number, _ := strings.Cut(name, ".")
+	origin, _ := pb.ParseRegion(region)
+	shard, _ := strconv.ParseUint(number, 10, 32)
+	if !origin.Valid() || pb.LogName(origin, uint32(shard)) != name {
+		in.refuse(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such log; /v1/logs lists them"))
+	}
+	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 64), Limit: in.limit(), WaitMs: in.waitMs()}
+	if in.text(cursorParameter) != "" {
+		request.After = in.number(cursorParameter, 64)
+	}
+	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}
+}
+
+func answerLog(w http.ResponseWriter, _ *input, response *pb.Response) {
+	page, next := response.GetReadLog(), ""
+	if n := len(page.Items); n > 0 && page.Items[n-1].Offset < page.End {
+		next = strconv.FormatUint(page.Items[n-1].Offset, 10)
+	}
+	respondJSON(w, http.StatusOK, extend(appendMessage(nil, page.ProtoReflect()), "next", next))
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var (
+	idParameter           = inPath("id", "The id, as an earlier answer gave it.", &huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.OpaqueBytes)})
+	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", prefixParameter.Schema)
+	stateParameter        = inQuery("state", "Only writes in this state.", enumSchema("open", "replayed", "discarded", "superseded", ""))
+)
+
+func ownershipRoutes() []*route {
+	started := map[int]shape{http.StatusAccepted: message(&pb.Operation{})}
+	return []*route{{
+		method: "POST", path: "/v1/moves", id: "move", summary: "Move tenants to a new home. Send it to their owner.",
+		takes: move{}, gives: started, request: postMove,
+	}, {
+		method: "POST", path: "/v1/failovers", id: "failover", summary: "Take over from a region that is down. Send it to the survivor.",
+		takes: failover{}, gives: map[int]shape{http.StatusOK: message(&pb.FailoverPlan{}), http.StatusAccepted: message(&pb.Operation{})},
+		request: postFailover, answer: answerFailover,
+	}, {
+		method: "POST", path: "/v1/failbacks", id: "failback", summary: "Move a region's tenants home. Send it to their owner.",
+		takes: failback{}, gives: started, request: postFailback,
+	}, {
+		method: "POST", path: "/v1/vouch", id: "vouch", summary: "Let a waiting region or waiting disks go on, on the operator's word.",
+		takes: vouch{}, gives: ok(message(&pb.Done{})), request: postVouch,
+	}, {
+		method: "GET", path: "/v1/operations/{id}", id: "getOperation", summary: "Follow a move, a failover or a failback.",
+		parameters: []*parameter{idParameter}, gives: ok(message(&pb.Operation{})), request: getOperation,
+	}, {
+		method: "GET", path: "/v1/stranded", id: "listStranded", summary: "List the ledger of stranded writes.",
+		parameters: []*parameter{tenantFilterParameter, stateParameter, limitParameter, cursorParameter},
+		gives:      ok(message(&pb.ListStrandedResponse{})), request: listStranded,
+	}, {
+		method: "POST", path: "/v1/stranded/{id}/replay", id: "replay", summary: "Make a stranded write again, once.",
+		parameters: []*parameter{idParameter}, takes: replay{}, gives: ok(message(&pb.StrandedWrite{})), request: postReplay,
+	}, {
+		method: "POST", path: "/v1/stranded/{id}/discard", id: "discard", summary: "Close a stranded write without making it.",
+		parameters: []*parameter{idParameter}, gives: ok(message(&pb.StrandedWrite{})), request: postDiscard,
+	},
+		shortList("/v1/operations", "listOperations", "List this region's recent operations.",
+			&pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}, &pb.ListOperationsResponse{}),
+		shortList("/v1/takeovers", "listTakeovers", "List takeovers and what each left behind.",
+			&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}, &pb.ListTakeoversResponse{}),
+	}
+}
+
+type move struct {
+	To      string      `json:"to" enum:"east,west"`
+	Tenants tenantNames `json:"tenants" minItems:"1" maxItems:"100000"`
+}
+
+type tenantNames []string
+
+func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
+	*t, err = decodeArray[string](array, limits.MoveTenants, errTooManyTenants)
+	return err
+}
+
+func postMove(in *input) *pb.Request {
+	var body move
+	in.decode(limits.RequestBytes, &body)
+	return &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: in.region("to", body.To), Tenants: body.Tenants}}}
+}
+
+// flag is a boolean that cannot be null: a "dry_run" that was meant to be set must not pass for false.
+type flag bool
+
+func (f *flag) UnmarshalJSON(value []byte) error {
+	if *f = string(value) == "true"; !*f && string(value) != "false" {
+		return invalid("expected true or false, not %.50s", value)
+	}
+	return nil
+}
+
+type failover struct {
+	From        string `json:"from" enum:"east,west"`
+	ConfirmDown flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
+	DryRun      flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
+}
+
+func postFailover(in *input) *pb.Request {
+	var body failover
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
+		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), DryRun: bool(body.DryRun)}}}
+}
+
+func answerFailover(w http.ResponseWriter, _ *input, response *pb.Response) {
+	status := http.StatusAccepted
+	if response.GetFailoverPlan() != nil {
+		status = http.StatusOK
+	}
+	respondJSON(w, status, appendMessage(nil, bodyOf(response)))
+}
+
+type failback struct {
+	To string `json:"to" enum:"east,west"`
+}
+
+func postFailback(in *input) *pb.Request {
+	var body failback
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: in.region("to", body.To)}}}
+}
+
+type vouch struct {
+	For        string `json:"for" enum:"region,disks"`
+	AcceptRisk flag   `json:"accept_risk" doc:"Must be true. A false word can strand or lose acknowledged writes."`
+}
+
+func postVouch(in *input) *pb.Request {
+	var body vouch
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: body.For, AcceptRisk: bool(body.AcceptRisk)}}}
+}
+
+func getOperation(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: in.text(idParameter)}}}
+}
+
+func listStranded(in *input) *pb.Request {
+	request := &pb.ListStrandedRequest{Tenant: in.text(tenantFilterParameter), Cursor: in.text(cursorParameter), Limit: in.limit()}
+	if state := in.text(stateParameter); state != "" {
+		request.State = pb.StrandedState(pb.StrandedState_value["STRANDED_STATE_"+strings.ToUpper(state)])
+		in.refuse(require(request.State != 0 && state == strings.ToLower(state), strandedStates))
+	}
+	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}}
+}
+
+type replay struct {
+	Force flag `json:"force,omitempty" doc:"Replay even over records that have changed since."`
+}
+
+func postReplay(in *input) *pb.Request {
+	var body replay
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force)}}}
+}
+
+func postDiscard(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Discard: true}}}
+}
