@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -12,8 +10,19 @@ type GroupID uint32
 // Prefix returns the bytes that start every key of the group's state machine. A snapshot of the
 // group is exactly the keys with this prefix.
 func (id GroupID) Prefix() []byte {
-	return binary.BigEndian.AppendUint16([]byte{'g'}, uint16(id))
+	return id.key('s')
 }
+
+// PrefixEnd returns the first key after those that start with Prefix.
+func (id GroupID) PrefixEnd() []byte { return id.key('s' + 1) }
+
+// appliedKey holds how far the state machine has come. It lies next to the state, so that one span
+// of the store is a whole copy, to be replaced or dropped in one step.
+func (id GroupID) appliedKey() []byte { return id.key('a') }
+
+func (id GroupID) span() pebble.KeyRange { return pebble.KeyRange{Start: id.key(0), End: id.key(0xff)} }
+
+func (id GroupID) key(kind byte) []byte { return []byte{byte(id >> 8), byte(id), kind} }
 
 // DirectoryGroup is the one group that is not a shard.
 const DirectoryGroup GroupID = 0xfffe

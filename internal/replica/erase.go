@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+var errDamaged = errors.New("damaged data")
+
+func isDamage(err error) bool { return errors.Is(err, errDamaged) || pebble.IsCorruptionError(err) }
+
+// survives reports whether err is nil. Damage costs the copy, which the others will send again.
+// Any other error ends the process.
+func (g *Group) survives(err error, doing string) bool {
+	if isDamage(err) {
+		g.logger().Error("the copy is damaged", "while", doing, "error", err)
+		g.erase("it is damaged")
+	} else if err != nil {
+		g.host.must(err, fmt.Sprintf("group %d: %s", g.id, doing))
+	}
+	return err == nil
+}
+
+// eraseDamaged erases every copy with keys in a file that failed its checksum. That drops the file
+// without reading it. Until then, reads of the damaged part fail.
+func (h *Host) eraseDamaged() {
+	for _, file := range h.store.takeDamage() {
+		h.m.Log().Error("a file of the store is damaged", "file", file.Path, "error", file.Details)
+		for _, g := range h.sorted {
+			span := g.id.span()
+			if bytes.Compare(span.Start, file.Bounds.End.Key) <= 0 && bytes.Compare(file.Bounds.Start, span.End) < 0 {
+				g.erase("it is damaged")
+			}
+		}
+	}
+}
+
+// erase deletes the copy. If the group is still placed here, an empty copy follows it. To the other
+// voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
+func (g *Group) erase(why string) {
+	h := g.host
+	if g.erasing || g.installing {
+		return
+	}
+	g.logger().Info("erasing the copy", "because", why)
+	g.erasing = true
+	g.abortIncoming()
+	g.stopRaft()
+	g.publish()
+	g.machine.Close()
+
+	g.log.erase()
+	h.syncer.request()
+	h.turnSoon()
+	h.offLoop(func() error { return h.store.db.Excise(context.Background(), g.id.span()) }, func(err error) {
+		h.must(err, "erasing a copy")
+		h.remove(g)
+		h.Place(g.id, g.placement)
+		g.countUnready(false)
+	})
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// diskFormat is the version of everything in the data folder.
+const diskFormat = 1
+
+// What the data folder holds.
+const (
+	lockFile       = "LOCK"
+	identityFile   = "IDENTITY"
+	copiesFolder   = "copies"
+	storeFolder    = "copies/store"
+	incomingFolder = "copies/incoming" // snapshots on their way in
+	damagedFolder  = "damaged"         // what copiesFolder held when it could not be opened
+)
+
+// identity says whose a data folder is.
+type identity struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Region  string `json:"region"`
+	Node    string `json:"node"`
+}
+
+func identityOf(self machine.Sender, cluster string) identity {
+	return identity{Format: diskFormat, Cluster: cluster, Region: self.Site.String(), Node: self.Name}
+}
+
+func (id identity) String() string {
+	return fmt.Sprintf("node %q in %s of cluster %q", id.Node, id.Region, id.Cluster)
+}
+
+// folder is a data folder that this process has locked and found to be its own.
+type folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
+	f := &folder{fs: fs, dir: dir}
+	if err := makeFolder(fs, dir); err != nil {
+		return nil, fmt.Errorf("creating the data folder: %w", err)
+	}
+	var err error
+	if f.lock, err = fs.Lock(f.path(lockFile)); err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", dir, err)
+	}
+	if err := f.claim(self); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func (f *folder) claim(self identity) error {
+	text, err := readFile(f.fs, f.path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.writeIdentity(self)
+	}
+	if err != nil {
+		return err
+	}
+	var owner identity
+	switch err := json.Unmarshal(text, &owner); {
+	case err != nil:
+		// Whose data this is cannot be told, so it is neither used nor thrown away.
+		return fmt.Errorf("%s is damaged; empty the data folder, and the node will refill it from the others: %w", f.path(identityFile), err)
+	case owner.Format != self.Format:
+		return fmt.Errorf("the data folder %s has format %d, and this version reads format %d", f.dir, owner.Format, self.Format)
+	case owner != self:
+		return fmt.Errorf("the data folder %s belongs to %s, but this is %s", f.dir, owner, self)
+	}
+	return nil
+}
+
+func (f *folder) writeIdentity(self identity) error {
+	draft := f.path(identityFile + ".new")
+	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(self), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(draft, f.path(identityFile)); err != nil {
+		return err
+	}
+	return syncFolder(f.fs, f.dir)
+}
+
+// setAside makes the node an empty one. What it held is kept until the room is needed.
+func (f *folder) setAside() error {
+	if err := f.fs.RemoveAll(f.path(damagedFolder)); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(f.path(copiesFolder), f.path(damagedFolder)); err != nil {
+		return err
+	}
+	return syncFolder(f.fs, f.dir)
+}
+
+func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f *folder) close() error { return f.lock.Close() }
+
+// makeFolder creates a folder and its parents so that they survive a power loss.
+func makeFolder(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeFolder(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncFolder(fs, parent)
+}
+
+func syncFolder(fs vfs.FS, dir string) error {
+	file, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}

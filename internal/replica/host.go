@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Config says where a Host keeps its copies and how it finds their peers and state machines.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Cluster string
+	// MemoryBytes is for caches and memtables. The log's length is in proportion to it.
+	MemoryBytes     int64
+	Resolve         func(node string) (machine.Peer, bool)
+	NewStateMachine func(*Group) StateMachine
+}
+
+// Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.
+type Host struct {
+	m      machine.Machine
+	config Config
+	name   string
+
+	folder *folder
+	store  *store
+	logs   *logStore
+	syncer syncer
+
+	groups  map[GroupID]*Group
+	sorted  []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	touched []*Group // for the next turn
+	awake   []*Group // for the next tick
+	turnDue bool
+
+	peers    map[uint64]*peer // by Raft ID
+	peerList []*peer
+
+	now          ticks
+	vouchedUntil ticks
+	sending      int // snapshots
+	receiving    int
+
+	unready  atomic.Int64
+	pressure atomic.Pointer[Pressure]
+	probing  bool
+
+	// working is held for reading by work off the loop, so that Close can wait for it.
+	working sync.RWMutex
+	closed  bool
+}
+
+// ticks is time as the loop has lived it. It stands still while the process is paused or starved,
+// so that a node never blames its own absence on its peers.
+type ticks int64
+
+const (
+	tick   = 50 * time.Millisecond
+	second = ticks(time.Second / tick)
+)
+
+// Open opens the data folder and every copy in it.
+func Open(m machine.Machine, c Config) (*Host, error) {
+	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
+	h.syncer = syncer{host: h, open: 1}
+	h.pressure.Store(&Pressure{})
+
+	var err error
+	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(m.Self(), c.Cluster)); err != nil {
+		return nil, err
+	}
+	copies, err := h.openDisk()
+	if isDamage(err) {
+		m.Log().Error("the store is damaged; setting it aside, to be rebuilt from other nodes", "error", err)
+		if err = h.folder.setAside(); err == nil {
+			copies, err = h.openDisk()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
+	}
+	for _, c := range copies {
+		h.openGroup(c)
+	}
+
+	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
+	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
+	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
+	h.probeDisk()
+	m.After(tick, h.tick)
+	return h, nil
+}
+
+// Place says where a group should be; nodes[0] should lead it. If this node is named, it gets a
+// copy. If it is not, its copy is deleted once the group's leader has let it go.
+func (h *Host) Place(id GroupID, nodes []string) {
+	g := h.groups[id]
+	if g == nil {
+		if h.closed || !slices.Contains(nodes, h.name) {
+			return
+		}
+		g = h.openGroup(h.emptyCopy(id))
+	}
+	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
+		return
+	}
+	g.placement = slices.Clone(nodes)
+	g.meetPeers()
+	g.nextPoll = 0
+	g.wake()
+}
+
+// CopyReport describes one copy.
+type CopyReport struct {
+	ID     GroupID
+	Status Status
+	// Voters are those that this copy knows of.
+	Voters []string
+	// Settled is set on the leader, once the voters are the placement and all have caught up.
+	Settled bool
+}
+
+// Copies describes this node's copies, in order of ID.
+func (h *Host) Copies() []CopyReport {
+	reports := make([]CopyReport, 0, len(h.sorted))
+	for _, g := range h.sorted {
+		if !g.erasing {
+			voters := slices.Clone(g.roster().GetVoters())
+			reports = append(reports, CopyReport{ID: g.id, Status: g.status, Voters: voters, Settled: g.settled()})
+		}
+	}
+	return reports
+}
+
+// Ready reports whether every copy that should vote can. Safe from any goroutine.
+func (h *Host) Ready() bool { return h.unready.Load() == 0 }
+
+// Close tells the peers, so that they elect new leaders at once, and closes the store. Nothing may
+// read the store from then on.
+func (h *Host) Close() error {
+	if h.closed {
+		return nil
+	}
+	h.working.Lock()
+	h.closed = true
+	h.working.Unlock()
+
+	for _, p := range h.peerList {
+		p.flush()
+		p.pulse()
+	}
+	for _, g := range h.sorted {
+		g.endTransfers()
+	}
+	return errors.Join(h.closeDisk(), h.folder.close())
+}
+
+func (h *Host) tick() {
+	if h.closed {
+		return
+	}
+	h.now++
+	h.m.After(tick, h.tick)
+
+	h.syncer.watch()
+	h.eraseDamaged()
+	if h.now%second == 0 {
+		h.probeDisk()
+		for _, g := range h.sorted {
+			g.meetPeers()
+		}
+	}
+	h.tendPeers()
+
+	awake := h.awake
+	h.awake = nil
+	for _, g := range awake {
+		g.awake = false
+		if g.tend() {
+			g.wake()
+		}
+	}
+}
+
+func (h *Host) add(g *Group) {
+	h.groups[g.id] = g
+	i, _ := slices.BinarySearchFunc(h.sorted, g.id, func(g *Group, id GroupID) int { return cmp.Compare(g.id, id) })
+	h.sorted = slices.Insert(slices.Clone(h.sorted), i, g)
+}
+
+func (h *Host) remove(g *Group) {
+	delete(h.groups, g.id)
+	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })
+}
+
+// offLoop runs work off the loop and then done on it. Once the host is closed, neither starts.
+func (h *Host) offLoop(work func() error, done func(error)) {
+	var err error
+	h.m.Go(func() {
+		h.working.RLock()
+		defer h.working.RUnlock()
+		if !h.closed {
+			err = work()
+		}
+	}, func() {
+		if !h.closed {
+			done(err)
+		}
+	})
+}
+
+func (h *Host) unlessClosed(receive func(machine.Sender, []byte)) func(machine.Sender, []byte) {
+	return func(from machine.Sender, body []byte) {
+		if !h.closed && from.Name != h.name {
+			receive(from, body)
+		}
+	}
+}
+
+// must ends the process after a failed write: what the disk holds is no longer known.
+func (h *Host) must(err error, doing string) {
+	if err != nil {
+		h.m.Fail(fmt.Errorf("%s: %w", doing, err))
+	}
+}

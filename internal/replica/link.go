@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// sendGap is the least time between two batches to one peer. An idle link sends at once.
+	sendGap = 500 * time.Microsecond
+	// commitWait is how long news of a commit waits for a batch to ride in.
+	commitWait = 1500 * time.Microsecond
+	// batchBytes is the size at which a batch goes without waiting.
+	batchBytes = 1 << 20
+)
+
+// link gathers all groups' messages to one peer into batches.
+type link struct {
+	batch   []byte
+	due     machine.Instant // when the batch must go
+	sentAt  machine.Instant
+	timerAt machine.Instant // of the earliest timer that is set, or zero
+}
+
+func (p *peer) send(e envelope) {
+	if p.heardAt == 0 {
+		return
+	}
+	h := p.host
+	due := p.sentAt.Add(sendGap)
+	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
+		due = h.m.Now().Add(commitWait)
+	}
+	if p.batch == nil {
+		p.batch = binary.BigEndian.AppendUint64(make([]byte, 0, 2048), p.life)
+		p.due = due
+	}
+	p.due = min(p.due, due)
+	p.batch = appendEnvelope(p.batch, e)
+	if len(p.batch) >= batchBytes {
+		p.flush()
+	}
+}
+
+// flushWhenDue runs at the end of each turn.
+func (p *peer) flushWhenDue() {
+	if p.batch == nil {
+		return
+	}
+	m, due := p.host.m, p.due
+	if wait := due.Sub(m.Now()); wait <= 0 {
+		p.flush()
+	} else if p.timerAt == 0 || due < p.timerAt {
+		p.timerAt = due
+		m.After(wait, func() {
+			if p.timerAt == due {
+				p.timerAt = 0
+				p.flushWhenDue()
+			}
+		})
+	}
+}
+
+func (p *peer) flush() {
+	if p.batch != nil {
+		p.host.m.Send(p.address, machine.TopicRaft, p.batch)
+		p.batch, p.sentAt = nil, p.host.m.Now()
+	}
+}
+
+func (h *Host) receiveBatch(from machine.Sender, body []byte) {
+	d := decoder{rest: body}
+	p := h.peers[raftID(from.Name)]
+	if p == nil || p.life != from.Life || d.fixed() != h.m.Self().Life {
+		return
+	}
+	if p.heardAt != 0 {
+		p.heardAt = h.now
+	}
+	for len(d.rest) > 0 {
+		e := d.envelope()
+		switch g := h.groups[e.group]; {
+		case d.bad:
+			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
+		case g == nil:
+			h.reportNoCopy(p, e)
+		case g.erasing:
+		case e.report != nil:
+			g.receiveReport(p, e.report)
+		default:
+			g.receive(p, e)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/limits"
+)
+
+// Why a proposal or a barrier is refused.
+var (
+	ErrNotLeader = errors.New("this copy does not lead its group")
+	ErrBusy      = errors.New("the group has too much work under way")
+	ErrTooLarge  = errors.New("the proposal is too large")
+)
+
+const (
+	proposalBytes  = limits.MessageBytes - 2*batchBytes
+	unappliedBytes = 16 << 20 // a group's proposals on their way
+)
+
+// The first byte of an entry's data says what it is. A new leader's first entry has no data.
+const (
+	kindProposals = 1 // each as a length and its bytes
+	kindRestart   = 2 // whether it is whole, and the nonce
+)
+
+// Propose appends a copy of data to the group's log. An error means that it did not. The state
+// machine recognises its own proposals when it applies them.
+func (g *Group) Propose(data []byte) error {
+	l := g.lead
+	switch {
+	case l == nil || !g.status.Leading || l.successor != nil:
+		return ErrNotLeader
+	case len(data) > proposalBytes:
+		return ErrTooLarge
+	case l.unapplied > unappliedBytes || g.host.syncer.full():
+		return ErrBusy
+	}
+	// One turn's proposals share an entry, and with it all that Raft spends on an entry.
+	if len(l.proposals)+len(data) > applyBytes {
+		g.submitProposals()
+	}
+	before := len(l.proposals)
+	if before == 0 {
+		l.proposals = append(l.proposals, kindProposals)
+	}
+	l.proposals = appendBytesField(l.proposals, data)
+	l.unapplied += len(l.proposals) - before
+	g.touch()
+	g.wake()
+	return nil
+}
+
+func (g *Group) submitProposals() {
+	l := g.lead
+	if len(l.proposals) == 0 {
+		return
+	}
+	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
+	_ = g.node.Propose(l.proposals)
+	l.proposals = l.proposals[:0]
+	if cap(l.proposals) > 16<<10 {
+		l.proposals = nil
+	}
+}
+
+// proposeRestart runs before a new leader can be Leading, so nothing of its own precedes the Restart.
+func (g *Group) proposeRestart() {
+	if g.lead == nil || g.owed.term == 0 || g.owed.term > g.term() || g.lead.restarted {
+		return
+	}
+	data := []byte{kindRestart, 0}
+	if g.owed.whole {
+		data[1] = 1
+	}
+	g.lead.restarted = g.node.Propose(binary.BigEndian.AppendUint64(data, g.host.m.Random()|1)) == nil
+}
+
+func restartIn(e *raftpb.Entry) *Restart {
+	data := e.GetData()
+	if len(data) != 10 || data[0] != kindRestart {
+		return nil
+	}
+	return &Restart{Whole: data[1] == 1, Nonce: binary.BigEndian.Uint64(data[2:])}
+}
+
+func appendProposals(entries []Entry, e *raftpb.Entry) []Entry {
+	if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
+		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
+			entries = append(entries, Entry{Data: d.bytes()})
+		}
+	}
+	return entries
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/replica/replicapb"
+)
+
+// strainedRest holds a transfer back, after each chunk, while compaction is behind.
+const strainedRest = 100 * time.Millisecond
+
+// incoming is a snapshot being written to tables beside the store. The copy goes on as it was until
+// the last chunk; then the tables replace its span of the store in one step.
+type incoming struct {
+	id       uint64
+	from     *peer
+	offer    *replicapb.Offer
+	tables   *tables
+	chunks   uint64
+	deadline ticks
+	writing  bool // off the loop
+}
+
+func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
+	t, p := &replicapb.Transfer{}, h.peers[raftID(from.Name)]
+	if t.UnmarshalVT(body) != nil || p == nil || p.life != from.Life || t.ToLife != h.m.Self().Life {
+		return
+	}
+	switch g := h.groups[GroupID(t.Group)]; {
+	case g == nil || g.erasing:
+		if t.GetReceipt() == nil {
+			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Receipt{Receipt: &replicapb.Receipt{}}})
+		}
+	case t.GetOffer().GetApplied().GetRoster() != nil:
+		g.receiveOffer(p, t.Id, t.GetOffer())
+	case t.GetChunk() != nil:
+		g.receiveChunk(p, t.Id, t.GetChunk())
+	case t.GetReceipt() != nil:
+		g.receiveReceipt(p, t.Id, t.GetReceipt())
+	}
+}
+
+func (g *Group) sendReceipt(to *peer, id uint64, verdict replicapb.Receipt_Verdict) {
+	receipt := &replicapb.Receipt{Verdict: verdict, Term: g.term()}
+	to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: id, Step: &replicapb.Transfer_Receipt{Receipt: receipt}})
+}
+
+// judge decides on an offer, when it arrives and again just before it is installed.
+func (g *Group) judge(o *replicapb.Offer) replicapb.Receipt_Verdict {
+	switch {
+	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
+		return replicapb.Receipt_REFUSED
+	case o.Seed && g.seededIn != o.Term:
+		return replicapb.Receipt_MORE
+	case !g.compared:
+		return replicapb.Receipt_REFUSED
+	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
+		// To install it would drop the entries after it, which this copy may have acknowledged.
+		return replicapb.Receipt_DONE
+	}
+	return replicapb.Receipt_MORE
+}
+
+func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
+	h := g.host
+	if !g.followEra(offer.Era) {
+		return
+	}
+	verdict := g.judge(offer)
+	if verdict == replicapb.Receipt_MORE {
+		g.abortIncoming()
+		if h.receiving >= transfersAtOnce {
+			verdict = replicapb.Receipt_REFUSED
+		} else {
+			h.receiving++
+			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
+			g.incoming.tables = h.newTables(g.id, offer.Applied)
+			g.wake()
+		}
+	}
+	g.acked = position{} // the leader will probe afresh
+	g.sendReceipt(from, id, verdict)
+}
+
+func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
+	h, in := g.host, g.incoming
+	if in == nil || in.id != id || in.writing || chunk.Sequence != in.chunks+1 {
+		g.sendReceipt(from, id, replicapb.Receipt_REFUSED)
+		return
+	}
+	in.chunks++
+	in.writing, in.deadline = true, h.now+transferTimeout
+	h.offLoop(func() error { return in.tables.add(chunk) }, func(err error) {
+		in.writing = false
+		switch {
+		case g.incoming != in:
+			h.discard(in.tables)
+		case err != nil:
+			g.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
+			g.abortIncoming()
+			g.sendReceipt(from, id, replicapb.Receipt_REFUSED)
+		case chunk.Last:
+			g.install(in)
+		case h.Pressure().Strained:
+			h.m.After(strainedRest, func() { g.sendReceipt(from, id, replicapb.Receipt_MORE) })
+		default:
+			g.sendReceipt(from, id, replicapb.Receipt_MORE)
+		}
+	})
+}
+
+// install replaces the copy's state, and then its log. After a crash between the two, alignWith
+// does the second.
+func (g *Group) install(in *incoming) {
+	h := g.host
+	if verdict := g.judge(in.offer); verdict != replicapb.Receipt_MORE {
+		g.abortIncoming()
+		g.sendReceipt(in.from, in.id, verdict)
+		return
+	}
+	g.stopRaft()
+	g.installing, g.incoming = true, nil
+	g.publish()
+	h.offLoop(in.tables.ingest, func(err error) {
+		h.must(err, "installing a snapshot")
+		h.receiving--
+		g.installing, g.applied = false, in.offer.Applied
+		at := position{g.applied.Term, g.applied.Index}
+		g.log.adoptTerm(in.offer.Term)
+		g.log.restartAt(at)
+		if in.offer.Seed {
+			g.suspect()
+			g.compared, g.floor, g.seededIn = true, at, in.offer.Term
+		}
+		if g.survives(g.machine.Load(), "loading a snapshot") {
+			g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
+			g.meetPeers()
+			g.startRaft()
+			g.sendReceipt(in.from, in.id, replicapb.Receipt_DONE)
+		}
+	})
+}
+
+func (g *Group) tendIncoming() {
+	if in := g.incoming; in != nil && (g.host.now > in.deadline || !in.from.up()) {
+		g.abortIncoming()
+	}
+}
+
+func (g *Group) abortIncoming() {
+	in := g.incoming
+	if in == nil {
+		return
+	}
+	g.incoming = nil
+	g.host.receiving--
+	if !in.writing {
+		g.host.discard(in.tables)
+	}
+}
+
+func (g *Group) endTransfers() {
+	g.abortIncoming()
+	if g.lead != nil {
+		g.endOutgoing()
+	}
+}
+
+func (h *Host) discard(t *tables) {
+	h.offLoop(t.remove, func(err error) {
+		if err != nil {
+			h.m.Log().Warn("could not remove an unfinished snapshot; the next start will", "error", err)
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// unsyncedBytes and heldMessages bound what piles up behind a disk that hangs.
+	unsyncedBytes = 64 << 20
+	heldMessages  = 1 << 18
+
+	// A disk is stalled if one sync hangs, or if several in a row are slow; and for a while after.
+	hungSync   = second / 2
+	slowSync   = 100 * time.Millisecond
+	slowInARow = 4
+	stallLasts = 3 * second
+)
+
+// syncer makes the log durable for all groups at once. One sync is under way at a time, and what is
+// written meanwhile shares the next. Syncs are numbered from 1.
+type syncer struct {
+	host *Host
+
+	open    uint64 // the sync that will cover what is written now
+	wanted  uint64
+	durable uint64
+	bytes   int // written and not yet durable
+	held    []heldMessage
+
+	busySince    ticks // zero if no sync is under way
+	slow         int
+	stalledUntil ticks
+}
+
+// heldMessage is an acknowledgement or a vote that waits for a sync.
+type heldMessage struct {
+	sync    uint64
+	group   *Group
+	node    *raft.RawNode
+	life    uint64 // of the process that it answers
+	message *raftpb.Message
+}
+
+// request returns the sync that covers all that has been written, and sees that it happens.
+func (s *syncer) request() uint64 {
+	s.wanted = s.open
+	return s.open
+}
+
+func (s *syncer) count(entries []*raftpb.Entry) { s.bytes += dataBytes(entries) }
+
+func (s *syncer) full() bool { return s.bytes > unsyncedBytes }
+
+// hold delivers a message once all that its group has written is durable.
+func (s *syncer) hold(g *Group, m *raftpb.Message) {
+	held := heldMessage{sync: g.wrote, group: g, node: g.node, message: m}
+	to := s.host.peers[m.GetTo()]
+	if to != nil {
+		held.life = to.life
+	}
+	if g.wrote <= s.durable {
+		held.deliver()
+	} else if to == nil || len(s.held) < heldMessages {
+		s.held = append(s.held, held)
+	}
+}
+
+func (m heldMessage) deliver() {
+	g := m.group
+	if g.node != m.node {
+		return
+	}
+	if m.message.GetTo() == m.message.GetFrom() {
+		g.step(m.message)
+	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.life == m.life {
+		g.send(m.message)
+	}
+}
+
+func (s *syncer) start() {
+	if s.busySince != 0 || s.wanted < s.open {
+		return
+	}
+	h := s.host
+	number, bytes, began := s.open, s.bytes, h.m.Now()
+	s.open++
+	s.busySince = h.now
+
+	sync := h.logs.seal()
+	var ended machine.Instant
+	h.offLoop(func() error {
+		defer func() { ended = h.m.Now() }()
+		return sync()
+	}, func(err error) {
+		h.must(err, "syncing the log")
+		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
+		s.judge(ended.Sub(began))
+		s.release()
+		h.turnSoon()
+	})
+}
+
+func (s *syncer) release() {
+	waiting := s.held[:0]
+	for _, m := range s.held {
+		if m.sync <= s.durable {
+			m.deliver()
+		} else {
+			waiting = append(waiting, m)
+		}
+	}
+	clear(s.held[len(waiting):])
+	s.held = waiting
+}
+
+func (s *syncer) judge(took time.Duration) {
+	if took < slowSync {
+		s.slow = 0
+	} else if s.slow++; s.slow >= slowInARow {
+		s.stall()
+	}
+}
+
+// watch runs once a tick.
+func (s *syncer) watch() {
+	if s.busySince != 0 && s.host.now-s.busySince > hungSync {
+		s.stall()
+	}
+}
+
+func (s *syncer) stall() {
+	h := s.host
+	if !s.stalled() {
+		h.m.Log().Warn("the disk is stalling; handing over what this node leads")
+		for _, g := range h.sorted {
+			g.wake()
+		}
+	}
+	s.stalledUntil = h.now + stallLasts
+}
+
+func (s *syncer) stalled() bool { return s.host.now < s.stalledUntil }
