@@ -145,11 +145,15 @@ func (g *Group) resetFollower(node string) {
 }
 
 // resetProgress has Raft find the end of a follower's log anew. Raft never lowers what a follower has
-// matched, but it does start afresh with a member that is removed and added in one step. The members
-// are the same after as before, so the change is this copy's alone and needs no entry.
+// matched, but it starts afresh with a member that is removed and added again. A voter that holds
+// nothing stands in meanwhile, so that no quorum is ever smaller. The members are the same after as
+// before, so the change is this copy's alone and needs no entry.
 func (g *Group) resetProgress(node string) {
 	if add, member := changeFor(g.roster(), node); member {
-		g.changeMembers(node, raftpb.ConfChangeRemoveNode, add)
+		g.changeMember(nobody, raftpb.ConfChangeAddNode)
+		g.changeMember(raftID(node), raftpb.ConfChangeRemoveNode)
+		g.changeMember(raftID(node), add)
+		g.changeMember(nobody, raftpb.ConfChangeRemoveNode)
 		g.touch()
 		g.wake()
 	}

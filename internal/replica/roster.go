@@ -57,7 +57,7 @@ func (g *Group) switchRoster(before *replicapb.Roster) {
 		was, _ := changeFor(before, node)
 		change, member := changeFor(now, node)
 		if change != was {
-			g.changeMembers(node, change)
+			g.changeMember(raftID(node), change)
 		}
 		if !member && g.lead != nil {
 			g.resetFollower(node)
@@ -78,12 +78,8 @@ func changeFor(r *replicapb.Roster, node string) (change raftpb.ConfChangeType, 
 	return raftpb.ConfChangeRemoveNode, false
 }
 
-func (g *Group) changeMembers(node string, changes ...raftpb.ConfChangeType) {
-	var all raftpb.ConfChangeV2
-	for _, change := range changes {
-		all.Changes = append(all.Changes, &raftpb.ConfChangeSingle{Type: change.Enum(), NodeId: new(raftID(node))})
-	}
-	g.node.ApplyConfChange(&all)
+func (g *Group) changeMember(id uint64, change raftpb.ConfChangeType) {
+	g.node.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
 }
 
 func (g *Group) asPlaced() bool {

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 16, "how many random runs")
+	firstSeed = flag.Uint64("seed", 1, "the seed of the first random run")
+)
+
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, seed)
+		})
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	a, b := runFaults(t, 7), runFaults(t, 7)
+	if a.Now() != b.Now() || !slices.EqualFunc(a.history, b.history, slices.Equal) {
+		t.Fatalf("two runs of one seed differ:\n%s\n%s", a, b)
+	}
+}
+
+// storm throws overlapping faults at a cluster under load. Any number of nodes may be down, but only
+// one at a time may have lost what it had synced, since no more is promised.
+type storm struct {
+	*cluster
+	over      bool
+	oldDisks  map[*node]*vfs.MemFS
+	forgetful *node
+}
+
+func runFaults(t *testing.T, seed uint64) *cluster {
+	s := &storm{cluster: newCluster(t, seed, 3+int(seed%3), 3), oldDisks: map[*node]*vfs.MemFS{}}
+	quick := s.Delay
+	s.Delay = func(from, to machine.Peer) time.Duration {
+		if !s.over && s.Rand.IntN(3000) == 0 {
+			return s.Between(0, 2*time.Second)
+		}
+		return quick(from, to)
+	}
+	lossy, cutOff := seed%4 == 0, s.Blocked
+	s.Blocked = func(from, to machine.Peer) bool { return cutOff(from, to) || lossy && !s.over && s.Rand.IntN(30) == 0 }
+	s.start(s.nodes...)
+	s.settle()
+	s.load()
+
+	faults := []func(*node){s.crash, s.crashAll, s.pause, s.partition, s.block, s.slowDown, s.saveDisk, s.loseDisk, s.loseDisk, s.move, s.move}
+	for range 30 {
+		faults[s.Rand.IntN(len(faults))](s.nodes[s.Rand.IntN(len(s.nodes))])
+		s.Run(s.Between(0, 2*time.Second) >> s.Rand.IntN(4))
+	}
+	s.over = true
+	s.Run(4 * time.Second) // by when every fault has been undone
+	s.settle()
+	s.write(1)
+	s.settle()
+	return s.cluster
+}
+
+func (s *storm) load() {
+	for _, n := range s.nodes {
+		if l := n.lists[GroupID(s.Rand.IntN(len(s.placements)))]; l != nil && l.status.Leading {
+			n.m.Post(func() {
+				if s.Rand.IntN(5) == 0 {
+					l.barrier()
+				} else {
+					_ = l.propose()
+				}
+			})
+		}
+	}
+	if !s.over {
+		s.After(s.Between(0, 20*time.Millisecond), s.load)
+	}
+}
+
+func (s *storm) later(undo func()) { s.After(s.Between(0, 3*time.Second)>>s.Rand.IntN(6), undo) }
+
+func (s *storm) crash(n *node) {
+	if n.host != nil {
+		s.kill(n)
+		s.later(func() { s.start(n) })
+	}
+}
+
+func (s *storm) crashAll(*node) {
+	for _, n := range s.nodes {
+		s.crash(n)
+	}
+}
+
+func (s *storm) pause(n *node) {
+	m := n.m
+	m.Pause()
+	s.later(m.Resume)
+}
+
+func (s *storm) partition(n *node) {
+	s.isolate(n)
+	s.later(s.heal)
+}
+
+func (s *storm) block(n *node) {
+	s.blocked[[2]string{n.name, s.nodes[s.Rand.IntN(len(s.nodes))].name}] = true
+	s.later(s.heal)
+}
+
+func (s *storm) slowDown(n *node) {
+	n.syncTime = s.Between(0, time.Second)
+	s.later(func() { n.syncTime = 0 })
+}
+
+func (s *storm) saveDisk(n *node) { s.oldDisks[n] = n.copyOfDisk() }
+
+func (s *storm) loseDisk(n *node) {
+	if s.forgetful != nil && s.forgetful != n && !s.recovered(s.forgetful) {
+		return
+	}
+	s.forgetful = n
+	s.crash(n)
+	if old := s.oldDisks[n]; old != nil && s.Rand.IntN(3) > 0 {
+		n.disk = old
+		delete(s.oldDisks, n)
+	} else {
+		n.disk = vfs.NewCrashableMem()
+	}
+}
+
+// recovered reports whether a node again holds, durably, every group that counts on it.
+func (s *storm) recovered(n *node) bool {
+	for id := range s.placements {
+		leader, l := s.leader(GroupID(id)), n.lists[GroupID(id)]
+		if leader == nil || !leader.group.settled() || l != nil && (!l.status.Ready || n.host.syncer.busySince != 0) {
+			return false
+		}
+	}
+	return n.host != nil
+}
+
+// move changes a placement as the directory does: one node at a time, once the group has settled.
+func (s *storm) move(n *node) {
+	id := GroupID(s.Rand.IntN(len(s.placements)))
+	placement := slices.Clone(s.placements[id])
+	if l := s.leader(id); l == nil || !l.group.settled() || !slices.Equal(l.group.placement, placement) {
+		return
+	}
+	if i := slices.Index(placement, n.name); i >= 0 {
+		placement[0], placement[i] = placement[i], placement[0]
+	} else {
+		placement[s.Rand.IntN(3)] = n.name
+	}
+	s.place(id, placement...)
+}
