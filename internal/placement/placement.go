@@ -1,0 +1,160 @@
+// Package placement decides which nodes should hold each shard, and which of them should lead it.
+// It is pure: the same nodes and groups give the same answer.
+//
+// Nodes are gathered into cells, of three where the numbers allow, and a shard lives wholly inside
+// one cell. So a node replicates to two peers however large the region is, and everything that it
+// sends to one of them can share a packet.
+//
+// An arrangement has these properties, in order of precedence:
+//   - a shard has three copies on different nodes, over as many zones as there are;
+//   - cells carry weight in proportion to what they can hold, and a cell's nodes share its copies
+//     and leaders evenly;
+//   - what is already in place stays, so arranging an arrangement changes nothing.
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Copies is how many copies a group has, in a region of at least that many nodes.
+const Copies = 3
+
+// Node may hold copies. A node without a zone is taken to fail on its own.
+type Node struct{ Name, Zone string }
+
+// Group is a shard as it is placed now.
+type Group struct {
+	// Nodes hold it, the leader first. A new shard has none.
+	Nodes []string
+	// Weight is how many ordinary shards it counts for; at least 1.
+	Weight int
+}
+
+// Compare orders names so that "east-2" comes before "east-10". Cells are first cut in this order,
+// which gives two regions that number their nodes alike the same layout.
+func Compare(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
+// Arrange returns, for each group, the nodes that should hold it, the leader first. Copies on nodes
+// that are not given are moved to those that are, of which there must be at least one.
+func Arrange(nodes []Node, groups []Group) [][]string {
+	r := newRegion(nodes)
+	shards := make([]*shard, len(groups))
+	for i, g := range groups {
+		shards[i] = &shard{nodes: r.indexes(g.Nodes), weight: g.Weight}
+	}
+	// Cells are read from the placement, so an arrangement can reveal better cells than those that
+	// it was made from. Go on until it does not, which is nearly always at the second pass.
+	const passes = 8
+	var goal [][]string
+	for range passes {
+		cells := r.formCells(shards)
+		share(cells, shards)
+		for _, c := range cells {
+			r.spreadCopies(c)
+			spreadLeaders(c)
+		}
+		last := goal
+		goal = make([][]string, len(shards))
+		for i, s := range shards {
+			goal[i] = r.names(s.nodes)
+		}
+		if slices.EqualFunc(last, goal, slices.Equal) {
+			break
+		}
+	}
+	return goal
+}
+
+// Mend returns nodes for a group that belongs to no cell: as many of its present ones as the zones
+// allow, and then the first others that fit.
+func Mend(nodes []Node, present []string) []string {
+	r := newRegion(nodes)
+	candidates := r.indexes(present)
+	for n := range r.nodes {
+		candidates = append(candidates, n)
+	}
+	return r.names(r.choose(candidates))
+}
+
+// region knows nodes by their index in Compare's order.
+type region struct {
+	nodes   []Node
+	index   map[string]int
+	zone    []int // by node
+	zones   int
+	copies  int
+	perZone int // the most copies of a group that one zone may hold
+}
+
+type shard struct {
+	nodes  []int
+	weight int
+}
+
+func newRegion(nodes []Node) *region {
+	r := &region{nodes: slices.Clone(nodes), index: map[string]int{}, copies: min(Copies, len(nodes))}
+	slices.SortFunc(r.nodes, func(a, b Node) int { return Compare(a.Name, b.Name) })
+	numbers := map[string]int{}
+	for i, n := range r.nodes {
+		if _, seen := numbers[n.Zone]; !seen || n.Zone == "" {
+			numbers[n.Zone] = r.zones
+			r.zones++
+		}
+		r.index[n.Name] = i
+		r.zone = append(r.zone, numbers[n.Zone])
+	}
+	r.perZone = (r.copies + r.zones - 1) / r.zones
+	return r
+}
+
+func (r *region) indexes(names []string) (nodes []int) {
+	for _, name := range names {
+		if n, ok := r.index[name]; ok {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (r *region) names(nodes []int) (names []string) {
+	for _, n := range nodes {
+		names = append(names, r.nodes[n].Name)
+	}
+	return names
+}
+
+// fits reports whether a group on these nodes may have a copy on n as well.
+func (r *region) fits(nodes []int, n int) bool {
+	inZone := 0
+	for _, other := range nodes {
+		if other == n {
+			return false
+		}
+		if r.zone[other] == r.zone[n] {
+			inZone++
+		}
+	}
+	return len(nodes) < r.copies && inZone < r.perZone
+}
+
+// choose takes each candidate that fits, in order.
+func (r *region) choose(candidates []int) (nodes []int) {
+	for _, n := range candidates {
+		if r.fits(nodes, n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// best returns the item of the highest rank, the first of equals. Items with no rank are passed over.
+func best[T any](items []T, rank func(T) []int) (winner T, found bool) {
+	var highest []int
+	for _, item := range items {
+		if r := rank(item); r != nil && (!found || slices.Compare(r, highest) > 0) {
+			winner, highest, found = item, r, true
+		}
+	}
+	return winner, found
+}

@@ -1,0 +1,194 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// nodesIn returns a node for each letter, which is its zone; a dot has none.
+func nodesIn(zones string) (nodes []Node) {
+	for i, z := range zones {
+		nodes = append(nodes, Node{Name: fmt.Sprint("n", i), Zone: strings.Trim(string(z), ".")})
+	}
+	return nodes
+}
+
+func plain(n int) []Node { return nodesIn(strings.Repeat(".", n)) }
+
+func groupsOf(layout [][]string) (groups []Group) {
+	for _, nodes := range layout {
+		groups = append(groups, Group{Nodes: nodes, Weight: 1})
+	}
+	return groups
+}
+
+func fresh(nodes []Node, shards int) [][]string {
+	return Arrange(nodes, groupsOf(make([][]string, shards)))
+}
+
+type tally struct{ copies, leaders, peers []int }
+
+func count(nodes []Node, layout [][]string) (t tally) {
+	copies, leaders, peers := map[string]int{}, map[string]int{}, map[string]map[string]bool{}
+	for _, names := range layout {
+		leaders[names[0]]++
+		for _, a := range names {
+			if copies[a]++; peers[a] == nil {
+				peers[a] = map[string]bool{}
+			}
+			for _, b := range names {
+				peers[a][b] = true
+			}
+		}
+	}
+	for _, n := range nodes {
+		t.copies, t.leaders = append(t.copies, copies[n.Name]), append(t.leaders, leaders[n.Name])
+		t.peers = append(t.peers, max(0, len(peers[n.Name])-1))
+	}
+	return t
+}
+
+func spread(counts []int) int { return slices.Max(counts) - slices.Min(counts) }
+
+// copied counts the copies that must be made to get from one layout to another.
+func copied(from, to [][]string) (n int) {
+	for i := range to {
+		for _, name := range to[i] {
+			if !slices.Contains(from[i], name) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func TestNewRegionsAreEvenAndHaveFewPeers(t *testing.T) {
+	for _, c := range []struct{ nodes, shards, peers int }{
+		{1, 8, 0}, {2, 8, 1}, {3, 64, 2}, {4, 64, 3}, {5, 64, 4}, {7, 64, 3}, {8, 64, 3}, {12, 96, 2}, {100, 1024, 3}, {1000, 4096, 3},
+	} {
+		nodes := plain(c.nodes)
+		got := count(nodes, fresh(nodes, c.shards))
+		if spread(got.copies) > 1 || spread(got.leaders) > 1 || slices.Max(got.peers) > c.peers {
+			t.Errorf("%d nodes, %d shards: %+v", c.nodes, c.shards, got)
+		}
+	}
+}
+
+func TestCellsHoldContiguousShardsInTheNodesOrder(t *testing.T) {
+	for shard, names := range fresh(plain(12), 48) {
+		first := shard / 12 * 3
+		want := []string{fmt.Sprint("n", first), fmt.Sprint("n", first+1), fmt.Sprint("n", first+2)}
+		if !slices.Equal(slices.SortedFunc(slices.Values(names), Compare), want) {
+			t.Errorf("shard %d is on %v, not %v", shard, names, want)
+		}
+	}
+}
+
+func TestGrowingMovesNoMoreThanTheNewNodesHold(t *testing.T) {
+	for _, c := range [][2]int{{3, 4}, {3, 6}, {6, 12}, {12, 15}, {99, 102}} {
+		before := fresh(plain(c[0]), 1020)
+		after := Arrange(plain(c[1]), groupsOf(before))
+		got, least := count(plain(c[1]), after), 0
+		for _, n := range got.copies[c[0]:] {
+			least += n
+		}
+		if copied(before, after) != least || spread(got.copies) > 1 || slices.Max(got.peers) > 3 {
+			t.Errorf("%v: copied %d, need %d; %+v", c, copied(before, after), least, got)
+		}
+	}
+}
+
+func TestALostNodeIsRebuiltOnSeveralAndItsCellComesBack(t *testing.T) {
+	nodes := plain(12)
+	whole := fresh(nodes, 96)
+	mended := Arrange(nodes[1:], groupsOf(whole))
+	receivers := map[string]bool{}
+	for i := range whole[:24] {
+		for _, name := range mended[i] {
+			if !slices.Contains(whole[i], name) {
+				receivers[name] = true
+			}
+		}
+	}
+	if len(receivers) < 3 {
+		t.Errorf("only %v rebuild", slices.Sorted(maps.Keys(receivers)))
+	}
+	got := count(nodes, Arrange(nodes, groupsOf(mended)))
+	if spread(got.copies) > 4 || slices.Max(got.peers) > 2 {
+		t.Errorf("after its return: %+v", got)
+	}
+}
+
+func TestAHeavyShardGetsRoom(t *testing.T) {
+	groups := groupsOf(fresh(plain(6), 24))
+	groups[0].Weight = 9
+	after := Arrange(plain(6), groups)
+	if !slices.Equal(after[0], groups[0].Nodes) {
+		t.Errorf("the heavy shard itself moved, to %v", after[0])
+	}
+	if got := count([]Node{{Name: after[0][0]}}, after); got.copies[0] != 8 || got.leaders[0] != 1 {
+		t.Errorf("its leader has %d copies and leads %d; want 8 and 1", got.copies[0], got.leaders[0])
+	}
+}
+
+func TestMendKeepsWhatTheZonesAllow(t *testing.T) {
+	if got := Mend(nodesIn("aabbc"), []string{"n1", "n0", "n3"}); !slices.Equal(got, []string{"n1", "n3", "n4"}) {
+		t.Error(got)
+	}
+}
+
+func TestAnyHistoryEndsInASoundAndStableLayout(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := nodesIn(rapid.StringMatching(`\.{3,20}|[ab]{3,12}|[abc]{3,20}|[a-e.]{3,20}`).Draw(t, "zones"))
+		groups := groupsOf(make([][]string, rapid.IntRange(1, 100).Draw(t, "shards")))
+		for range 4 {
+			nodes := rapid.Permutation(all).Draw(t, "order")[:rapid.IntRange(3, len(all)).Draw(t, "nodes")]
+			groups[0].Weight = rapid.IntRange(1, 12).Draw(t, "weight")
+			layout := Arrange(nodes, groups)
+			for i, names := range layout {
+				checkZones(t, nodes, names)
+				groups[i].Nodes = names
+			}
+			if again := Arrange(nodes, groups); !slices.EqualFunc(layout, again, slices.Equal) {
+				t.Fatalf("arranging again changed\n%v to\n%v", layout, again)
+			}
+		}
+	})
+}
+
+func checkZones(t *rapid.T, nodes []Node, names []string) {
+	all, used, held := map[string]bool{}, map[string]bool{}, 0
+	for _, n := range nodes {
+		zone := n.Zone
+		if zone == "" {
+			zone = n.Name
+		}
+		if all[zone] = true; slices.Contains(names, n.Name) {
+			used[zone] = true
+			held++
+		}
+	}
+	if len(names) != Copies || held != Copies || len(used) != min(Copies, len(all)) {
+		t.Fatalf("a shard is on %v of %v", names, nodes)
+	}
+}
+
+func BenchmarkArrange(b *testing.B) {
+	nodes := plain(1000)
+	groups := groupsOf(fresh(nodes, 4096))
+	b.Run("new", func(b *testing.B) {
+		for b.Loop() {
+			fresh(nodes, 4096)
+		}
+	})
+	b.Run("one lost", func(b *testing.B) {
+		for b.Loop() {
+			Arrange(nodes[1:], groups)
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// spreadCopies puts every copy of the cell's shards on the cell's nodes, evenly.
+func (r *region) spreadCopies(c *cell) {
+	load := map[int]int{}
+	for _, s := range c.shards {
+		s.nodes = r.choose(slices.DeleteFunc(s.nodes, func(n int) bool { return !slices.Contains(c.nodes, n) }))
+		for _, n := range s.nodes {
+			load[n] += s.weight
+		}
+	}
+	for _, s := range c.shards {
+		kept := len(s.nodes)
+		s.nodes = r.choose(append(s.nodes, lightestFirst(c.nodes, load)...))
+		for _, n := range s.nodes[kept:] {
+			load[n] += s.weight
+		}
+	}
+	level(c, load, func(s *shard, from, to int) bool {
+		at := slices.Index(s.nodes, from)
+		if at < 0 || !r.fits(slices.Delete(slices.Clone(s.nodes), at, at+1), to) {
+			return false
+		}
+		s.nodes[at] = to
+		return true
+	})
+}
+
+// spreadLeaders evens out who leads the cell's shards.
+func spreadLeaders(c *cell) {
+	load := map[int]int{}
+	for _, s := range c.shards {
+		load[s.nodes[0]] += s.weight
+	}
+	level(c, load, func(s *shard, from, to int) bool {
+		at := slices.Index(s.nodes, to)
+		if s.nodes[0] != from || at < 0 {
+			return false
+		}
+		s.nodes[0], s.nodes[at] = to, from
+		return true
+	})
+}
+
+// level passes load from heavier nodes to lighter ones for as long as that narrows a gap. The
+// function pass does it for one shard, or says that it cannot.
+func level(c *cell, load map[int]int, pass func(s *shard, from, to int) bool) {
+	step := func() bool {
+		order := lightestFirst(c.nodes, load)
+		for i, from := range slices.Backward(order) {
+			for _, to := range order[:i] {
+				gap := load[from] - load[to]
+				for _, s := range c.shards {
+					if s.weight < gap && pass(s, from, to) {
+						load[from], load[to] = load[from]-s.weight, load[to]+s.weight
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+	for step() {
+	}
+}
+
+func lightestFirst(nodes []int, load map[int]int) []int {
+	order := slices.Clone(nodes)
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(load[a], load[b]) })
+	return order
+}
