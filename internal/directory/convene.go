@@ -1,0 +1,104 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/directory/directorypb"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/placement"
+	"tidewell.dev/homeport/internal/replica"
+)
+
+// convener creates this node's copy of the directory when there is no steward to say so: in a new
+// region, or when the directory's disks were lost. An empty disk cannot tell those from a directory
+// that lives on elsewhere, so the convener first asks the region.
+type convener struct {
+	*Service
+	began     machine.Instant
+	answered  map[string]bool // knows of no leader
+	asking    pacer
+	learning  pacer
+	reminding pacer
+}
+
+func (c *convener) needed() bool { return c.state == nil && !c.agent.informed() }
+
+func (c *convener) tick() {
+	if !c.needed() {
+		return
+	}
+	now, known, seats := c.m.Now(), c.known(), c.seats()
+	remind := now.Sub(c.began) > 5*time.Second && c.reminding.due(now, 10*time.Second)
+	if remind {
+		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
+	}
+	if !slices.Contains(seats, c.name) {
+		return
+	}
+	var silent []string
+	for _, m := range known {
+		if !c.answered[m.Name] {
+			silent = append(silent, m.Name)
+		}
+	}
+	// Too few nodes to hold a directory may stay silent; but a new region needs all its founders.
+	tolerated := placement.Copies - 1
+	if len(c.near.chart.Members) == 0 {
+		tolerated = 0
+	}
+	// Nodes that were added after the founders cannot be asked. Given time, they call by themselves.
+	if len(silent) <= tolerated && now.Sub(c.began) > silence(len(known)) {
+		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
+		c.host.Place(replica.DirectoryGroup, seats)
+		return
+	}
+	if c.asking.due(now, beat(len(known))/2) {
+		for _, name := range silent {
+			to, _ := c.Resolve(name)
+			c.ask(to, c.near.chart.Version)
+		}
+	}
+	if remind && len(silent) > tolerated {
+		c.m.Log().Warn("the directory cannot form until more nodes are up", "silent", len(silent), "such_as", silent[0])
+	}
+}
+
+// overhear asks for the chart of a node that remembers more than this one.
+func (c *convener) overhear(from machine.Sender, h *directorypb.Hello) {
+	if c.needed() && h.Version > c.near.chart.Version && c.learning.due(c.m.Now(), tick) {
+		c.ask(from.Peer, c.near.chart.Version)
+	}
+}
+
+func (c *convener) tell(to machine.Sender, ask *directorypb.Ask) {
+	t := &directorypb.Tell{Leader: c.liveLeader()}
+	if c.near.chart.Version > ask.Version {
+		t.Chart = c.near.chart
+	}
+	if c.state != nil {
+		copies := c.host.Copies()
+		if at := slices.IndexFunc(copies, func(r replica.CopyReport) bool { return r.ID == replica.DirectoryGroup }); at >= 0 {
+			t.Voters = copies[at].Voters
+		}
+	}
+	c.send(to.Peer, &directorypb.Message{Body: &directorypb.Message_Tell{Tell: t}})
+}
+
+func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
+	if !c.needed() {
+		return
+	}
+	if t.Chart.GetVersion() > c.near.chart.Version {
+		c.near.publish(amended(&chart{}, t.Chart), c.random())
+		c.chartsChanged()
+	}
+	c.answered[from.Name] = t.Leader == ""
+	switch {
+	case t.Leader != "":
+		c.agent.hello(c.peer(t.Leader))
+	case slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name):
+		// The teller's copy is not empty, so this cannot form a group; and it may need this node to find a leader.
+		c.host.Place(replica.DirectoryGroup, t.Voters)
+	}
+}

@@ -1,0 +1,138 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Either region may change credentials during a cut, and they must agree afterwards. So the list
+// only grows: it has an entry for each name and secret, which can be revoked and not restored; and
+// revoking a name adds an entry with no secret, which bars every secret of that name, even one that
+// the other region put meanwhile. Merging is then a union, in any order.
+type credential = pb.Credential
+
+// maxCredentials bounds the entries that a put may bring the list to. Revoking is never refused.
+const maxCredentials = 100_000
+
+// precedence orders two entries for one name and secret. The greater prevails.
+func precedence(a, b *credential) int {
+	if a.Revoked != b.Revoked {
+		if a.Revoked {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Tenant, b.Tenant))
+}
+
+// newer returns the entries of theirs that ours lacks, or that prevail.
+func newer(ours, theirs []*credential) []*credential {
+	changed, _ := compare(ours, theirs, byNameAndHash, func(a, b *credential) bool { return precedence(a, b) >= 0 })
+	return changed
+}
+
+// mergeCredentials takes in what the other region has put and revoked.
+func (st *steward) mergeCredentials() *chart {
+	l, ours, theirs := &st.link, st.chart().Credentials, st.far.chart.Credentials
+	if identical(l.into, ours) && identical(l.merged, theirs) {
+		return nil
+	}
+	change := &chart{Credentials: newer(ours, theirs)}
+	if isEmpty(change) {
+		l.into, l.merged = ours, theirs
+	}
+	return change
+}
+
+// effective returns the entries that have a secret, revoked if they or their names are.
+func effective(list []*credential) (entries []*credential) {
+	barred := ""
+	for _, c := range list {
+		if len(c.SecretHash) != sha256.Size {
+			barred = c.Name // It sorts before the name's other entries.
+			continue
+		}
+		if c.Name == barred && !c.Revoked {
+			c = c.CloneVT()
+			c.Revoked = true
+		}
+		entries = append(entries, c)
+	}
+	return entries
+}
+
+func validCredentials(list []*credential) map[[sha256.Size]byte]*credential {
+	valid, entries := map[[sha256.Size]byte]*credential{}, effective(list)
+	for _, c := range entries {
+		valid[[sha256.Size]byte(c.SecretHash)] = c
+	}
+	for _, c := range entries {
+		if c.Revoked {
+			delete(valid, [sha256.Size]byte(c.SecretHash))
+		}
+	}
+	return valid
+}
+
+// putCredential adds a credential. If its name is in use this is a rotation: the old secret is revoked.
+func (st *steward) putCredential(c *credential) (*chart, error) {
+	list := st.chart().Credentials
+	if c.GetName() == "" || strings.Contains(c.Name, "\x00") || len(c.SecretHash) != sha256.Size {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a credential needs a name and the SHA-256 of its secret")
+	}
+	if len(list) >= maxCredentials {
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", maxCredentials)
+	}
+	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
+	change := &chart{Credentials: []*credential{put}}
+	for _, old := range list {
+		sameName, sameSecret := old.Name == c.Name, bytes.Equal(old.SecretHash, c.SecretHash)
+		switch {
+		case sameName && len(old.SecretHash) == 0:
+			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the name %s was revoked for good: choose another", c.Name)
+		case sameSecret && sameName && !old.Revoked && old.Role == c.Role && old.Tenant == c.Tenant:
+			change.Credentials = change.Credentials[1:] // A repeat.
+		case sameSecret:
+			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "that secret has been used before: make a new one")
+		case sameName && !old.Revoked:
+			old = old.CloneVT()
+			old.Revoked = true
+			change.Credentials = append(change.Credentials, old)
+		}
+	}
+	return change, nil
+}
+
+func (st *steward) revokeCredential(name string) (*chart, error) {
+	if !slices.ContainsFunc(st.chart().Credentials, func(c *credential) bool { return c.Name == name }) {
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "this region knows no credential named %s", name)
+	}
+	return &chart{Credentials: []*credential{{Name: name, Revoked: true}}}, nil
+}
+
+// listCredentials leaves out the hashes, and the secrets that a rotation replaced.
+func (st *steward) listCredentials() *pb.ListCredentialsResponse {
+	list := &pb.ListCredentialsResponse{}
+	entries := effective(st.chart().Credentials)
+	slices.SortStableFunc(entries, func(a, b *credential) int { return cmp.Or(cmp.Compare(a.Name, b.Name), liveFirst(a, b)) })
+	for i, c := range entries {
+		if !c.Revoked || i == 0 || entries[i-1].Name != c.Name {
+			c = c.CloneVT()
+			c.SecretHash = nil
+			list.Items = append(list.Items, c)
+		}
+	}
+	return list
+}
+
+func liveFirst(a, b *credential) int {
+	if a.Revoked != b.Revoked {
+		return precedence(a, b)
+	}
+	return precedence(b, a)
+}

@@ -1,0 +1,74 @@
+package directory
+
+import (
+	"errors"
+	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Do answers one of the directory's requests, from list_nodes to list_audit. Only the leader can.
+func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
+	st := s.steward
+	if st == nil {
+		reply(refusal(ErrNotLeader))
+		return
+	}
+	switch r := r.Body.(type) {
+	case *pb.Request_ListNodes:
+		reply(&pb.Response{Body: &pb.Response_ListNodes{ListNodes: st.listNodes()}})
+	case *pb.Request_ListCredentials:
+		reply(&pb.Response{Body: &pb.Response_ListCredentials{ListCredentials: st.listCredentials()}})
+	case *pb.Request_ListAudit:
+		if page, err := s.state.listAudit(r.ListAudit); err != nil {
+			reply(refusal(err))
+		} else {
+			reply(&pb.Response{Body: &pb.Response_ListAudit{ListAudit: page}})
+		}
+	case *pb.Request_ChangeNode:
+		c := r.ChangeNode
+		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), reply,
+			func() (*chart, error) { return st.changeNode(c) })
+	case *pb.Request_PutCredential:
+		c := r.PutCredential.GetCredential()
+		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), reply,
+			func() (*chart, error) { return st.putCredential(c) })
+	case *pb.Request_RevokeCredential:
+		name := r.RevokeCredential.GetName()
+		st.order(s.auditRecord(actor, "credential revoke", name), reply,
+			func() (*chart, error) { return st.revokeCredential(name) })
+	default:
+		reply(pb.Errorf(pb.Code_CODE_INVALID, "that is not a request for the directory").Response())
+	}
+}
+
+// order makes an operator's change, in one commit with its record.
+func (st *steward) order(record *pb.AuditRecord, reply func(*pb.Response), change func() (*chart, error)) {
+	st.amend(amendment{
+		audit: record,
+		make: func() (*chart, error) {
+			// An amendment raises the version, which would hide that a node remembers a later one.
+			if _, counting := st.takeCensus(); counting {
+				return nil, errors.New("the directory has just started and is counting its nodes")
+			}
+			return change()
+		},
+		done: func(err error) {
+			if err != nil {
+				reply(refusal(err))
+				return
+			}
+			st.logAudit(record)
+			reply(&pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
+		},
+	})
+}
+
+func refusal(err error) *pb.Response {
+	if refused, ok := errors.AsType[*pb.Error](err); ok {
+		return refused.Response()
+	}
+	e := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v: try again", err)
+	e.OutcomeUnknown = errors.Is(err, ErrUnknown)
+	return e.Response()
+}

@@ -1,0 +1,313 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/directory/directorypb"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/placement"
+	"tidewell.dev/homeport/internal/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// DefaultReplaceAfter outlasts a reboot.
+const DefaultReplaceAfter = 5 * time.Minute
+
+// Config is a node's part in its region.
+type Config struct {
+	Shards int
+	// Founders are the region's first nodes, each as "name=peer address". Every node has the same
+	// list. The region forms once all of them are up; later nodes wait to be added.
+	Founders []string
+	// Far has some peer addresses of the other region.
+	Far []string
+	// Zone is what this node shares its failures with, if anything.
+	Zone string
+	// GRPC and HTTP are where clients reach this node.
+	GRPC, HTTP string
+	// ReplaceAfter is how long a node may be silent before its copies are rebuilt elsewhere.
+	ReplaceAfter time.Duration
+	// FS and Dir are where the node keeps its last charts.
+	FS  vfs.FS
+	Dir string
+}
+
+// Why a change to the directory was not made, or is not known to have been.
+var (
+	ErrNotLeader = errors.New("this node does not lead the directory")
+	ErrBusy      = errors.New("the directory has too many changes waiting")
+	ErrConflict  = errors.New("the document has another version")
+	ErrUnknown   = errors.New("the directory lost its leader, and may or may not make the change")
+)
+
+// Service is the directory as one node has it. Its methods run on the loop unless they say otherwise.
+type Service struct {
+	m        machine.Machine
+	config   Config
+	name     string
+	founders *chart // only members
+	host     *replica.Host
+	watchers []func()
+
+	near, far feed
+	view      atomic.Pointer[view]
+	keeper    keeper
+	agent     agent
+	convener  convener
+	state     *state // nil without a copy
+	status    replica.Status
+	steward   *steward // nil unless leading
+}
+
+// view is what other goroutines may read.
+type view struct {
+	nearChart, farChart *chart
+	near, far           *Atlas
+	credentials         map[[32]byte]*pb.Credential
+}
+
+// New returns a service that knows what the node knew when it last ran. It does nothing until Start.
+func New(m machine.Machine, c Config) *Service {
+	if c.ReplaceAfter == 0 {
+		c.ReplaceAfter = DefaultReplaceAfter
+	}
+	s := &Service{m: m, config: c, name: m.Self().Name, founders: &chart{}, near: feed{chart: &chart{}}, far: feed{chart: &chart{}}}
+	for _, founder := range c.Founders {
+		name, address, _ := strings.Cut(founder, "=")
+		s.founders.Members = append(s.founders.Members, &member{Name: name, Peer: address})
+	}
+	slices.SortFunc(s.founders.Members, byName)
+	s.keeper = keeper{m: m, fs: c.FS, dir: c.Dir}
+	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
+	s.convener = convener{Service: s, answered: map[string]bool{}}
+	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
+	saved := s.keeper.load()
+	s.near.publish(amended(&chart{}, saved.Near), s.random())
+	s.far.publish(amended(&chart{}, saved.Far), s.random())
+	s.refreshView()
+	return s
+}
+
+// Start begins to take part in the region.
+func (s *Service) Start(host *replica.Host) {
+	s.host = host
+	s.m.Handle(machine.TopicDirectory, s.receive)
+	s.m.Handle(machine.TopicAtlas, s.receiveFar)
+	s.convener.began = s.m.Now()
+	s.m.Soon(s.tick)
+	machine.Every(s.m, tick, s.tick)
+}
+
+func (s *Service) tick() {
+	s.agent.tick()
+	s.convener.tick()
+	if s.steward != nil {
+		s.steward.tick()
+	}
+}
+
+// NewStateMachine returns the state machine of this node's copy of the directory's group.
+func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
+	s.state = &state{service: s, group: g}
+	s.state.reset()
+	return s.state
+}
+
+// Near returns this region's atlas, or nil before the node has heard. Safe from any goroutine.
+func (s *Service) Near() *Atlas { return s.view.Load().near }
+
+// Far returns the other region's atlas, or nil before the regions have met. Safe from any goroutine.
+func (s *Service) Far() *Atlas { return s.view.Load().far }
+
+// Credential returns the credential whose secret has this hash, or nil if it is unknown or revoked.
+// Safe from any goroutine.
+func (s *Service) Credential(secretHash [32]byte) *pb.Credential {
+	return s.view.Load().credentials[secretHash]
+}
+
+// Resolve returns where a node of this region is.
+func (s *Service) Resolve(node string) (machine.Peer, bool) {
+	m := findMember(s.near.chart, node)
+	// Until a steward speaks, the configuration is fresher than the chart from disk.
+	if founder := findMember(s.founders, node); founder != nil && (m == nil || !s.agent.informed()) {
+		m = founder
+	}
+	return s.peer(m.GetPeer()), m.GetPeer() != ""
+}
+
+// Leader returns the node that most likely leads the directory.
+func (s *Service) Leader() (machine.Peer, bool) {
+	switch {
+	case s.steward != nil:
+		return s.m.Self().Peer, true
+	case s.status.Leader != "":
+		return s.Resolve(s.status.Leader)
+	}
+	return s.agent.leader, s.agent.informed()
+}
+
+// Status returns that of this node's copy of the directory. It is zero if the node has none.
+func (s *Service) Status() replica.Status { return s.status }
+
+// Restart returns the last applied restart in which no voter stayed up.
+func (s *Service) Restart() replica.Restart {
+	if s.state == nil || s.state.counters.RestartNonce == 0 {
+		return replica.Restart{}
+	}
+	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true}
+}
+
+// SetLoad names the source of how many requests each copy on this node has served so far.
+func (s *Service) SetLoad(served func() map[replica.GroupID]uint64) { s.agent.served = served }
+
+// Watch has f run whenever this node's copy has applied entries or changed its status, and whenever
+// an atlas or the leader has changed.
+func (s *Service) Watch(f func()) { s.watchers = append(s.watchers, f) }
+
+func (s *Service) notify() {
+	for _, f := range s.watchers {
+		f()
+	}
+}
+
+// changed starts and stops the steward. One steward lasts for one Raft term at most.
+func (s *Service) changed(status replica.Status) {
+	old := s.steward
+	if old != nil && (!status.Leading || status.RaftTerm != s.status.RaftTerm) {
+		s.steward = nil
+		s.m.Soon(old.resign)
+	}
+	s.status = status
+	if status.Leading && s.steward == nil {
+		s.steward = newSteward(s)
+		s.m.Soon(s.steward.tick)
+	}
+	s.notify()
+}
+
+// chartsChanged passes what the feeds now hold to the rest of the node.
+func (s *Service) chartsChanged() {
+	if s.refreshView() {
+		s.keeper.keep(s.near.chart, s.far.chart)
+		s.notify()
+	}
+}
+
+func (s *Service) refreshView() bool {
+	v := *s.view.Load()
+	if v.nearChart == s.near.chart && v.farChart == s.far.chart {
+		return false
+	}
+	site := s.m.Self().Site
+	if v.nearChart != s.near.chart {
+		if a := newAtlas(s.near.chart, site, s.config.Shards); a != nil {
+			v.near = a
+		}
+		if !identical(v.nearChart.Credentials, s.near.chart.Credentials) {
+			v.credentials = validCredentials(s.near.chart.Credentials)
+		}
+	}
+	if v.farChart != s.far.chart {
+		if a := newAtlas(s.far.chart, s.farSite(), s.config.Shards); a != nil {
+			v.far = a
+		}
+	}
+	v.nearChart, v.farChart = s.near.chart, s.far.chart
+	s.view.Store(&v)
+	return true
+}
+
+func (s *Service) receive(from machine.Sender, body []byte) {
+	m := &directorypb.Message{}
+	if err := m.UnmarshalVT(body); err != nil {
+		s.m.Log().Warn("unreadable directory message", "from", from.Name, "error", err)
+		return
+	}
+	switch m := m.Body.(type) {
+	case *directorypb.Message_Hello:
+		if s.steward != nil {
+			s.steward.hello(from, m.Hello)
+			return
+		}
+		s.convener.overhear(from, m.Hello)
+		s.hint(from.Peer)
+	case *directorypb.Message_Report:
+		if s.steward == nil || !s.steward.report(from, m.Report) {
+			s.hint(from.Peer)
+		}
+	case *directorypb.Message_Hint:
+		s.agent.hinted(from, m.Hint)
+	case *directorypb.Message_Update:
+		s.agent.update(from, m.Update)
+	case *directorypb.Message_Ask:
+		s.convener.tell(from, m.Ask)
+	case *directorypb.Message_Tell:
+		if s.steward != nil {
+			s.steward.recall(m.Tell.Chart)
+			return
+		}
+		s.convener.told(from, m.Tell)
+	}
+}
+
+func (s *Service) hint(to machine.Peer) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
+}
+
+func (s *Service) ask(to machine.Peer, version uint64) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Version: version}}})
+}
+
+// liveLeader returns the leader's address if there is fresh evidence of one.
+func (s *Service) liveLeader() string {
+	leader, _ := s.Leader()
+	if s.steward == nil && (leader == s.m.Self().Peer || s.status.Leader == "" && !s.agent.connected()) {
+		return ""
+	}
+	return leader.Address
+}
+
+// known returns the members of the last chart, or else the founders.
+func (s *Service) known() []*member {
+	if len(s.near.chart.Members) > 0 {
+		return s.near.chart.Members
+	}
+	return s.founders.Members
+}
+
+// seats returns the nodes that hold the directory by the last chart, or else the first founders.
+func (s *Service) seats() []string {
+	if g := findGroup(s.near.chart, uint32(replica.DirectoryGroup)); g != nil {
+		return g.Nodes
+	}
+	var founders []placement.Node
+	for _, m := range s.founders.Members {
+		founders = append(founders, placement.Node{Name: m.Name})
+	}
+	return placement.Mend(founders, nil)
+}
+
+func (s *Service) send(to machine.Peer, m *directorypb.Message) {
+	if to.Address != "" {
+		s.m.Send(to, machine.TopicDirectory, encode(m))
+	}
+}
+
+func (s *Service) peer(address string) machine.Peer {
+	return machine.Peer{Site: s.m.Self().Site, Address: address}
+}
+
+func (s *Service) farSite() machine.Site { return machine.Site(s.m.Self().Site.Region().Other()) }
+
+func (s *Service) editions() *directorypb.Editions {
+	return &directorypb.Editions{Near: s.near.edition, Far: s.far.edition}
+}
+
+// random returns a number that is not zero and will not be drawn again.
+func (s *Service) random() uint64 { return s.m.Random() | 1 }

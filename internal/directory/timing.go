@@ -1,0 +1,46 @@
+package directory
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// tick is how often a node looks at its copies, and so how soon it reports a new leader.
+	tick = 100 * time.Millisecond
+	// silentBeats is how many beats may pass before the other end of a session counts as silent.
+	silentBeats = 3
+	// suspicionWait is how long a node has to answer the steward once a neighbour has missed it.
+	suspicionWait = time.Second
+	// planGap is the longest that the steward goes without looking for something to do.
+	planGap = time.Second
+	// loadWindow is the time over which a node counts the requests that its copies serve.
+	loadWindow = time.Minute
+)
+
+// beat is the time between a node's reports. The steward hears 200 a second at most, however large
+// the region. A death is still noticed quickly, because the dead node's neighbours report it.
+func beat(members int) time.Duration {
+	return max(500*time.Millisecond, time.Duration(members)*5*time.Millisecond)
+}
+
+// silence is how long a live node may go unheard.
+func silence(members int) time.Duration { return silentBeats * beat(members) }
+
+// publishGap is the least time between two editions, each of which costs a message to every node.
+func publishGap(members int) time.Duration {
+	return max(20*time.Millisecond, time.Duration(members)*500*time.Microsecond)
+}
+
+// pacer lets something happen once in a while. The zero value lets it happen now.
+type pacer struct{ next machine.Instant }
+
+// due reports whether it is time, and if so lets gap pass before it is time again.
+func (p *pacer) due(now machine.Instant, gap time.Duration) bool {
+	if now < p.next {
+		return false
+	}
+	p.next = now.Add(gap)
+	return true
+}
