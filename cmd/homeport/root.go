@@ -26,7 +26,7 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 	})
 
 	group(root, "Measure and check it:", []*cobra.Command{
-		// bench, check
+		benchCommand(),
 		recordCommand(),
 		checkCommand(),
 	})

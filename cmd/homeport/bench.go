@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/bench"
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+)
+
+type benchFlags struct {
+	cluster, workload, part, startAt string
+	scale                            float64
+	externalFaults, loadOnly         bool
+	patience                         time.Duration
+	output                           benchOutput
+}
+
+// benchOutput is the files that a run's results go to.
+type benchOutput struct{ report, raw string }
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench --cluster FILE --workload FILE",
+		Short: "Run a workload against a cluster, and check every answer",
+		Long: `Bench loads whatever of a workload's data is missing, runs its phases open-loop, and then reads
+back everything that it wrote. It exits non-zero if an answer was wrong, a write was lost, or the
+regions ended up different. docs/benchmark.md describes the workloads and the figures.`,
+		Example: `  homeport bench --cluster .homeport/cluster.json --workload workloads/peak.json --scale 0.1
+
+  # On each of four machines, with i from 0 to 3 and one time T for all:
+  homeport bench --cluster cluster.json --workload peak.json --part $i/4 --load-only
+  homeport bench --cluster cluster.json --workload peak.json --part $i/4 --start-at $T --raw part$i.json
+  homeport bench merge part*.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json that says where the nodes are")
+	flags.StringVar(&f.workload, "workload", "", "the workload file")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates and move counts")
+	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")
+	flags.BoolVar(&f.loadOnly, "load-only", false, "load the data and stop")
+	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
+	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")
+	flags.DurationVar(&f.patience, "patience", 15*time.Minute, "how long the cluster may take to come to rest and be audited")
+	f.output.addFlags(cmd)
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("cluster"), cmd.MarkFlagRequired("workload")))
+	cmd.AddCommand(benchMergeCommand(), benchPlotCommand())
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) error {
+	config, err := f.config()
+	if err != nil {
+		return err
+	}
+	config.Progress = cmd.ErrOrStderr()
+	disconnect, err := config.Connect(f.cluster, f.externalFaults || f.loadOnly)
+	if err != nil {
+		return err
+	}
+	defer disconnect()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300) // little of what it allocates lives long
+	}
+	if f.loadOnly {
+		return bench.Load(cmd.Context(), config)
+	}
+	raw, err := bench.Run(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	return f.output.deliver(cmd, raw)
+}
+
+func (f *benchFlags) config() (bench.Config, error) {
+	c := bench.Config{Patience: f.patience}
+	w, err := workload.Read(f.workload)
+	if err != nil {
+		return c, err
+	}
+	if c.Workload, err = w.Scaled(f.scale); err != nil {
+		return c, err
+	}
+	if _, err := fmt.Sscanf(f.part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Part < 0 || c.Part >= c.Parts {
+		return c, fmt.Errorf("--part is %q, but must be i/n with i from 0 to n-1", f.part)
+	}
+	if seconds, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
+		c.StartAt = time.Unix(seconds, 0)
+	} else if f.startAt != "" {
+		if c.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
+			return c, fmt.Errorf("--start-at is %q, but must be Unix seconds or RFC 3339", f.startAt)
+		}
+	}
+	if c.Parts > 1 && !f.loadOnly && (f.startAt == "" || f.output.raw == "") {
+		return c, errors.New("a part of a run needs --start-at, the same for all parts, and --raw for its results")
+	}
+	for _, path := range []string{f.output.report, f.output.raw} {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return c, fmt.Errorf("the results could not be saved: %w", err)
+		}
+	}
+	return c, nil
+}
+
+func (o *benchOutput) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.report, "json", "", "write the report to this file")
+	cmd.Flags().StringVar(&o.raw, "raw", "", "write the raw results, for merge and plot, to this file (compressed if it ends in .gz)")
+}
+
+func (o *benchOutput) deliver(cmd *cobra.Command, raw *results.Raw) error {
+	var errs []error
+	if o.raw != "" {
+		errs = append(errs, raw.Save(o.raw))
+	}
+	report := raw.Report()
+	if o.report != "" {
+		content, err := json.MarshalIndent(report, "", "  ")
+		errs = append(errs, err, os.WriteFile(o.report, append(content, '\n'), 0o644))
+	}
+	report.Summarize(cmd.OutOrStdout())
+	return errors.Join(append(errs, raw.Verdict.Err())...)
+}
+
+func benchMergeCommand() *cobra.Command {
+	var output benchOutput
+	cmd := &cobra.Command{
+		Use:     "merge RAW...",
+		Short:   "Add up the parts of a run, and report on it",
+		Example: "  homeport bench merge part*.json --json report.json --raw run.json.gz",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			raw, err := mergeRaw(paths)
+			if err != nil {
+				return err
+			}
+			return output.deliver(cmd, raw)
+		},
+	}
+	output.addFlags(cmd)
+	return cmd
+}
+
+func benchPlotCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "plot RAW...",
+		Short:   "Draw a run's latency, lag and traffic as SVG",
+		Example: "  homeport bench plot run.json.gz > run.svg",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			raw, err := mergeRaw(paths)
+			if err != nil {
+				return err
+			}
+			_, err = cmd.OutOrStdout().Write(raw.Plot())
+			return err
+		},
+	}
+}
+
+func mergeRaw(paths []string) (*results.Raw, error) {
+	var parts []*results.Raw
+	for _, path := range paths {
+		raw, err := results.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, raw)
+	}
+	return results.Merge(parts)
+}

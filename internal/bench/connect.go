@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/local"
+)
+
+// Connect points the run at the Homeport cluster that a cluster.json describes. Unless faults are
+// external, a workload that has any needs a local cluster.
+func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect func(), err error) {
+	layout, err := local.Read(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	if c.ExternalFaults = externalFaults; !externalFaults {
+		if c.Faults, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {
+			return nil, err
+		}
+	}
+	http, err := layout.HTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	var urls []string
+	seeds := map[string][]string{}
+	for region, nodes := range layout.Regions {
+		for _, node := range nodes {
+			urls, seeds[region] = append(urls, node.HTTP), append(seeds[region], node.GRPC)
+		}
+	}
+	if c.TwoSites = layout.Witness == nil; !c.TwoSites {
+		urls = append(urls, layout.Witness.HTTP)
+	}
+	c.Meter = NewScraper(http, urls).Meter
+	tls, err := layout.TLS()
+	if err != nil {
+		return nil, err
+	}
+	target, err := client.New(client.Config{East: seeds["east"], West: seeds["west"], Token: layout.Token, TLS: tls})
+	if err != nil {
+		return nil, err
+	}
+	c.Target = target
+	return func() {
+		target.Close()
+		http.CloseIdleConnections()
+	}, nil
+}
+
+// openFaults makes sure that the workload's faults can be made, before the load takes its time.
+func openFaults(w *workload.Workload, layout *local.Layout, dir string) (Faults, error) {
+	faults := slices.DeleteFunc(w.Schedule(), workload.Event.IsOrder)
+	if len(faults) == 0 {
+		return nil, nil
+	}
+	for _, e := range faults {
+		if nodes := len(layout.Regions[e.Region]); e.Target() != e.Region && *e.Node >= nodes {
+			return nil, fmt.Errorf("the workload would %v, but %s has %d nodes", e, e.Region, nodes)
+		}
+	}
+	cluster, err := local.Open(dir)
+	if err != nil {
+		return nil, fmt.Errorf("the workload has faults, which need a local cluster or --external-faults: %w", err)
+	}
+	return cluster, nil
+}

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Faults breaks and mends a cluster, as a local one can. A target is a region or a node, such as "east-0".
+type Faults interface {
+	Cut() error
+	Isolate(region string) error
+	Heal() error
+	Kill(target string) error
+	Wipe(node string) error
+	Start(target string) error
+	Pause(target string) error
+	Resume(target string) error
+}
+
+// direct carries out the workload's events on time. At the end, or when interrupted, it undoes the
+// faults that are left: the regions must meet to be compared.
+func (r *run) direct(ctx context.Context) error {
+	if r.Part != 0 {
+		return nil
+	}
+	var orders sync.WaitGroup
+	defer orders.Wait()
+	undo := map[string]workload.Event{}
+	var err error
+	for _, e := range r.Workload.Schedule() {
+		if err != nil || !r.sleepUntil(ctx, workload.Duration(e.AtS)) {
+			break
+		}
+		if e.IsOrder() {
+			index := r.announce(e)
+			orders.Go(func() { r.order(ctx, e, index) })
+		} else if !r.ExternalFaults {
+			noteUndo(undo, e)
+			err = r.inflict(e)
+		}
+	}
+	if err == nil {
+		r.sleepUntil(ctx, r.length())
+	}
+	for _, name := range slices.Sorted(maps.Keys(undo)) {
+		err = errors.Join(err, r.inflict(undo[name]))
+	}
+	return err
+}
+
+// noteUndo keeps the events that would undo the faults so far, by their names.
+func noteUndo(undo map[string]workload.Event, e workload.Event) {
+	mend := workload.Event{Region: e.Region, Node: e.Node}
+	switch verb, what, _ := strings.Cut(e.Do, "_"); verb {
+	case "cut", "isolate":
+		mend = workload.Event{Do: workload.Heal}
+	case "kill", "wipe":
+		mend.Do = "start_" + what
+	case "pause":
+		mend.Do = "resume_" + what
+	default:
+		delete(undo, e.String())
+		return
+	}
+	undo[mend.String()] = mend
+}
+
+// announce records that an event happens now, and returns its index.
+func (r *run) announce(e workload.Event) int {
+	e.AtS = r.now().Seconds()
+	r.say("event %5.1f s  %v", e.AtS, e)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.raw.Events = append(r.raw.Events, results.Event{Event: e})
+	return len(r.raw.Events) - 1
+}
+
+func (r *run) inflict(e workload.Event) error {
+	r.announce(e)
+	region, _ := pb.ParseRegion(e.Region)
+	switch w := &r.regions[region]; e.Do {
+	case workload.KillRegion, workload.PauseRegion:
+		w.stopped.Store(true)
+		w.down.Store(true)
+	case workload.StartRegion, workload.ResumeRegion, workload.StartNode, workload.ResumeNode:
+		w.stopped.Store(false)
+	}
+	var err error
+	switch e.Do {
+	case workload.Cut:
+		err = r.Faults.Cut()
+	case workload.Heal:
+		err = r.Faults.Heal()
+	case workload.IsolateRegion:
+		err = r.Faults.Isolate(e.Target())
+	case workload.KillRegion, workload.KillNode:
+		err = r.Faults.Kill(e.Target())
+	case workload.WipeNode:
+		err = r.Faults.Wipe(e.Target())
+	case workload.StartRegion, workload.StartNode:
+		err = r.Faults.Start(e.Target())
+	case workload.PauseRegion, workload.PauseNode:
+		err = r.Faults.Pause(e.Target())
+	case workload.ResumeRegion, workload.ResumeNode:
+		err = r.Faults.Resume(e.Target())
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %w", e, err)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/internal/bench/oracle"
+	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	loadCommitBytes = 256 << 10
+	// loadBytes is about what all the generators together have under way.
+	loadBytes = 32 << 20
+)
+
+// load makes sure that both regions hold the data of this part's tenants.
+//
+// A tenant's sequence number tells how far its load got, so an interrupted load resumes, and a
+// finished one costs three reads. A tenant counts as loaded only once the other region has it, which
+// also keeps the load from outrunning the link.
+func (r *run) load(ctx context.Context) error {
+	w := r.Workload
+	for _, rank := range w.Split(r.Part, r.Parts) {
+		name := w.TenantName(rank)
+		r.tenants = append(r.tenants, &tenant{name: name, rank: rank, seal: oracle.Seal(name)})
+	}
+	perCommit := min(max(loadCommitBytes/w.ValueBytes.Mean(), 1), limits.CommitOps)
+	commitBytes := 1 + min(perCommit, w.RecordsPerTenant)*w.ValueBytes.Mean()
+
+	var tenants, records atomic.Int64
+	started := time.Now()
+	tell := func() {
+		elapsed := time.Since(started).Seconds()
+		r.say("load %5.0f s  %d of %d tenants ready; %d records written, %.0f a second",
+			elapsed, tenants.Load(), len(r.tenants), records.Load(), float64(records.Load())/elapsed)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(max(loadBytes/commitBytes/r.Parts, 4), 1024))
+	go func() {
+		for sleep(ctx, progressGap) {
+			tell()
+		}
+	}()
+	for _, t := range r.tenants {
+		group.Go(func() error {
+			if err := r.loadTenant(ctx, t, perCommit, &records); err != nil {
+				return fmt.Errorf("loading tenant %s: %w", t.name, err)
+			}
+			tenants.Add(1)
+			return nil
+		})
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	tell()
+	return nil
+}
+
+func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written *atomic.Int64) error {
+	found, err := r.findOrCreate(ctx, t)
+	if err != nil {
+		return err
+	}
+	records, after := r.Workload.RecordsPerTenant, ""
+	commits := uint64((records + perCommit - 1) / perCommit)
+	for seq := found.Seq; seq < commits; seq++ {
+		first := int(seq) * perCommit
+		commit := r.loadCommit(t, first, min(first+perCommit, records))
+		response, err := r.insist(ctx, found.Owner, &pb.Request{Body: &pb.Request_Commit{Commit: commit}})
+		if err != nil {
+			return err
+		}
+		if got := response.GetCommit().GetSeq(); got != seq+1 {
+			return fmt.Errorf("commit %d of the load was given seq %d; is something else writing to it?", seq+1, got)
+		}
+		after = response.GetCommit().GetToken()
+		written.Add(int64(len(commit.Ops)))
+	}
+	page, err := r.newest(ctx, found.Owner, t, after)
+	if err != nil {
+		return err
+	}
+	if _, err := r.newest(ctx, found.Owner.Other(), t, page.Token); err != nil {
+		return err
+	}
+	return r.adopt(t, page, page.Seq > commits)
+}
+
+func (r *run) findOrCreate(ctx context.Context, t *tenant) (*pb.Tenant, error) {
+	home := r.Workload.Home(t.rank)
+	response, err := r.insist(ctx, home, getTenant(t))
+	if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) {
+		create := &pb.CreateTenantRequest{Tenant: t.name, Home: home}
+		response, err = r.insist(ctx, home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+		return response.GetCreateTenant().GetTenant(), err
+	}
+	return response.GetTenant(), err
+}
+
+func getTenant(t *tenant) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: t.name}}}
+}
+
+// loadCommit puts the keys from first up to end. It is the same in every run.
+func (r *run) loadCommit(t *tenant, first, end int) *pb.CommitRequest {
+	keys := make([]uint32, end-first)
+	for i := range keys {
+		keys[i] = uint32(first + i)
+	}
+	random := rand.New(rand.NewPCG(t.seal, uint64(first)))
+	return &pb.CommitRequest{
+		Tenant: t.name, IdempotencyKey: fmt.Sprintf("load-%d-%d", t.rank, first),
+		Ops: puts(t, keys, oracle.Stamp{}, r.Workload.ValueBytes, random),
+	}
+}
+
+// puts makes a new document for each key, smaller than drawn only if the commit would be too large.
+func puts(t *tenant, keys []uint32, stamp oracle.Stamp, sizes workload.Sizes, random *rand.Rand) []*pb.Op {
+	ops := make([]*pb.Op, len(keys))
+	room := limits.CommitBytes - len(keys)*oracle.SmallestDocument
+	for i, key := range keys {
+		doc := oracle.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
+		room -= len(doc) - oracle.SmallestDocument
+		ops[i] = &pb.Op{Key: oracle.KeyName(key), Value: doc}
+	}
+	return ops
+}
+
+// newest returns a page with the tenant's newest key, if it has any.
+func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after string) (*pb.ListResponse, error) {
+	list := &pb.ListRequest{Tenant: t.name, Limit: 1, After: after}
+	for unheardOf := time.Now().Add(10 * time.Second); ; {
+		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_List{List: list}})
+		// A tenant with no records has no token of a write to wait for.
+		if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) && time.Now().Before(unheardOf) && sleep(ctx, 20*time.Millisecond) {
+			continue
+		}
+		if page := response.GetList(); err != nil || len(page.GetItems()) > 0 || page.GetNext() == "" {
+			return page, err
+		}
+		list.Cursor = response.GetList().GetNext()
+	}
+}
+
+// adopt starts the tenant's order from the page with its newest key.
+func (r *run) adopt(t *tenant, page *pb.ListResponse, used bool) error {
+	records := uint32(r.Workload.RecordsPerTenant)
+	if t.next = records; used {
+		t.next = 0
+		if len(page.Items) > 0 {
+			newest, ok := oracle.ParseKey(page.Items[0].Key)
+			if !ok {
+				return fmt.Errorf("it holds the key %q, which the benchmark did not write", page.Items[0].Key)
+			}
+			t.next = newest + 1
+		}
+		t.oldest = t.next - min(t.next, records)
+	}
+	at := oracle.Position{Epoch: page.Epoch, Seq: page.Seq}
+	t.epoch.Store(page.Epoch)
+	t.latest = token{text: page.Token, at: at, key: max(t.next, 1) - 1}
+	t.order = oracle.NewOrder(oracle.Start{At: at, Next: t.next, Used: used, Oldest: t.oldest}, r.TwoSites,
+		func(format string, args ...any) { r.wrong(t, format, args...) })
+	return nil
+}

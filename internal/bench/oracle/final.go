@@ -1,0 +1,146 @@
+package oracle
+
+import (
+	"iter"
+	"slices"
+)
+
+// claims are answers that are right or wrong depending on what a takeover stranded, which only the
+// end of the run shows.
+type claims struct {
+	refusals         []waiting[Sight]  // conditions that were said to be out of date
+	fates            map[Position]bool // tokens that were said to be stranded (true), or honoured under a later epoch
+	furthestUnjudged Position
+}
+
+// ConditionFailed notes that a conditional write was refused.
+func (o *Order) ConditionFailed(w *Write) {
+	o.refusals = append(o.refusals, waiting[Sight]{*w.If, o.begun})
+}
+
+// Honoured judges a read that was asked to follow a token.
+func (o *Order) Honoured(token, shown Position) {
+	switch {
+	case shown.Seq < token.Seq || shown.Epoch < token.Epoch:
+		o.complain("a read after the token of %v showed %v", token, shown)
+	case shown.Epoch > token.Epoch:
+		o.noteFate(token, false)
+	}
+}
+
+// ToldStranded notes that a token was refused as stranded.
+func (o *Order) ToldStranded(token Position) { o.noteFate(token, true) }
+
+func (o *Order) noteFate(token Position, stranded bool) {
+	if o.fates == nil {
+		o.fates = map[Position]bool{}
+	}
+	o.fates[token] = stranded
+}
+
+// Filed is an item of the ledger that this run wrote.
+type Filed struct {
+	At     Position
+	Serial uint32
+}
+
+// Close judges the whole order, given where the tenant ended and what the ledger holds of it. It
+// returns the acknowledged writes that are in neither. The order must be settled.
+func (o *Order) Close(end Position, ledger []Filed) (lost []Filed) {
+	o.checkSequence(end)
+	o.checkClaims(end)
+	filed := map[Filed]bool{}
+	for _, item := range ledger {
+		if filed[item] {
+			o.complain("write %d at %v is in the ledger twice", item.Serial, item.At)
+		} else if o.holds(end, item.At) {
+			o.complain("write %d at %v is both in the ledger and in the data", item.Serial, item.At)
+		}
+		filed[item] = true
+	}
+	for _, s := range o.stretches {
+		for place, serial := range s.serials {
+			w := Filed{Position{s.epoch, s.first + uint64(place)}, serial}
+			if serial != 0 && !o.holds(end, w.At) && !filed[w] {
+				lost = append(lost, w)
+			}
+		}
+	}
+	return lost
+}
+
+// Written yields every key that was written, with what it holds at the end.
+func (o *Order) Written(end Position) iter.Seq2[uint32, Version] {
+	return func(yield func(uint32, Version) bool) {
+		for i, s := range o.stretches {
+			for key := range s.changes {
+				if slices.ContainsFunc(o.stretches[:i], func(before *stretch) bool { return before.changes[key] != nil }) {
+					continue
+				}
+				if v, known := o.version(end, key); known && !yield(key, v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// holds reports whether a write's position is part of a prefix.
+func (o *Order) holds(prefix, at Position) bool {
+	for s, last := range o.prefix(prefix) {
+		if s.epoch == at.Epoch {
+			return s.first <= at.Seq && at.Seq <= last
+		}
+	}
+	return at.Seq <= o.start.At.Seq
+}
+
+// checkSequence makes sure that each sequence number up to the end went to one write, and no write got two.
+func (o *Order) checkSequence(end Position) {
+	applied := make([]bool, o.begun+1)
+	reached := end.Seq
+	for s, last := range o.prefix(end) {
+		if !s.complete(last) {
+			o.complain("the order has a gap: not every write of epoch %d from seq %d to %d was acknowledged", s.epoch, s.first, last)
+			return
+		}
+		for _, serial := range s.serials[:last-s.first+1] {
+			if applied[serial] {
+				o.complain("write %d was applied twice", serial)
+			}
+			applied[serial] = true
+		}
+		reached = s.first - 1
+	}
+	if reached != o.start.At.Seq {
+		o.complain("the order up to %v does not follow on from %v", end, o.start.At)
+	}
+}
+
+func (o *Order) checkClaims(end Position) {
+	for token, stranded := range o.fates {
+		if kept := o.holds(end, token); kept && stranded {
+			o.complain("the token of %v was refused as stranded, but that write was kept", token)
+		} else if !kept && !stranded {
+			o.complain("the token of %v was honoured under a later epoch, but that write was stranded", token)
+		}
+	}
+	if at := o.furthestUnjudged; at.Epoch >= end.Epoch && at.Seq > o.start.At.Seq {
+		o.complain("a read showed %v, which has writes that were never acknowledged", at)
+	}
+	for _, r := range o.refusals {
+		if r.what.At.Epoch == end.Epoch && !o.changed(r.what, r.horizon) {
+			o.complain("a condition on %s as of %v failed, though no write had changed it", KeyName(r.what.Key), r.what.At)
+		}
+	}
+}
+
+// changed reports whether a write up to the horizon changed a key after it was seen, in the same epoch.
+func (o *Order) changed(seen Sight, horizon uint32) bool {
+	s := o.stretch(seen.At.Epoch)
+	if s == nil {
+		return false
+	}
+	_, after := s.split(seen.Key, seen.At.Seq)
+	return slices.ContainsFunc(after, func(c change) bool { return s.serials[c.place] <= horizon })
+}

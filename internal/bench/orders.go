@@ -1,0 +1,189 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	operationGap = 100 * time.Millisecond
+	// Most tenants write too seldom to show their pause in a move, so up to mostWatched of those
+	// that move are written to every pulseGap until they have.
+	mostWatched = 100
+	pulseGap    = 25 * time.Millisecond
+)
+
+// order carries out a failover, a failback or a move, as an operator would: one that is refused
+// because the cluster is not ready is tried again, and timed from the try that is accepted.
+func (r *run) order(ctx context.Context, e workload.Event, index int) {
+	var outcome results.Event
+	var err error
+	for {
+		outcome = results.Event{Event: e}
+		outcome.AtS = r.now().Seconds()
+		if e.Do == workload.Failover {
+			err = r.failOver(ctx, &outcome)
+		} else {
+			err = r.move(ctx, &outcome)
+		}
+		refusal, refused := errors.AsType[*pb.Error](err)
+		if !refused || !passing(refusal.Code) && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !sleep(ctx, time.Second) {
+			break
+		}
+	}
+	if outcome.DoneAtS = max(outcome.DoneAtS, outcome.AtS); err != nil {
+		outcome.Error = err.Error()
+		r.say("event %5.1f s  %v failed: %v", r.now().Seconds(), e, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.raw.Events[index] = outcome
+}
+
+func (r *run) failOver(ctx context.Context, e *results.Event) error {
+	from, _ := pb.ParseRegion(e.From)
+	if r.regions[from.Other()].status.Load().GetDeposed() == from {
+		return nil // the cluster did it by itself
+	}
+	failover := &pb.FailoverRequest{From: from, ConfirmDown: r.TwoSites}
+	return r.operate(ctx, from.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: failover}}, e)
+}
+
+func (r *run) move(ctx context.Context, e *results.Event) error {
+	to, _ := pb.ParseRegion(e.To)
+	if s := r.regions[to.Other()].status.Load(); s.GetDeposed() == to || !s.GetLink().GetUp() {
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s is deposed or out of reach", e.To)
+	}
+	away, others, err := r.ownedBy(ctx, to.Other())
+	if err != nil {
+		return err
+	}
+	names, request := away, &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}}
+	if e.Do == workload.MoveTenants {
+		names = append(away, others...)[:min(e.Count, len(away)+len(others))]
+		request.Body = &pb.Request_Move{Move: &pb.MoveRequest{To: to, Tenants: names}}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	pauses := r.watchPauses(ctx, names, to)
+	e.AtS = r.now().Seconds()
+	err = r.operate(ctx, to.Other(), request, e)
+	e.Pauses = pauses()
+	return err
+}
+
+// ownedBy returns the workload's tenants that a region owns: those away from home, and the others,
+// each in an order drawn from the seed.
+func (r *run) ownedBy(ctx context.Context, owner pb.Region) (away, others []string, err error) {
+	homes := map[string]pb.Region{}
+	for list := (&pb.ListTenantsRequest{Owner: owner, Limit: limits.PageItems}); ; {
+		result := r.ask(ctx, owner, answerTimeout, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: list}})
+		if result.Err != nil {
+			return nil, nil, result.Err
+		}
+		page := result.Response.GetListTenants()
+		for _, t := range page.GetItems() {
+			homes[t.Name] = t.Home
+		}
+		if list.Cursor = page.GetNext(); list.Cursor == "" {
+			break
+		}
+	}
+	for _, rank := range rand.New(rand.NewPCG(uint64(r.Workload.Seed), 0)).Perm(r.Workload.Tenants) {
+		switch name := r.Workload.TenantName(rank); homes[name] {
+		case owner.Other():
+			away = append(away, name)
+		case owner:
+			others = append(others, name)
+		}
+	}
+	return away, others, nil
+}
+
+// operate starts an operation and follows it to its end.
+func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request, e *results.Event) error {
+	result := r.ask(ctx, region, 30*time.Second, request)
+	if result.Err != nil {
+		return result.Err
+	}
+	operation := result.Response.GetOperation()
+	for operation.GetState() == "running" {
+		sleep(ctx, operationGap)
+		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}}})
+		if err != nil {
+			return fmt.Errorf("operation %s: %v", operation.Id, err) // not a refusal of the order
+		}
+		operation = response.GetOperation()
+	}
+	if e.DoneAtS, e.Tenants = r.now().Seconds(), operation.GetDone(); operation.GetState() != "done" {
+		return fmt.Errorf("operation %s failed: %s", operation.GetId(), operation.GetDetail())
+	}
+	return nil
+}
+
+// watchPauses starts pulsing some of the named tenants. The function that it returns ends that.
+func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) func() results.Tally {
+	mine := map[string]*tenant{}
+	for _, t := range r.tenants {
+		mine[t.name] = t
+	}
+	var pulsing sync.WaitGroup
+	over, end := context.WithCancel(ctx)
+	pauses := make(chan time.Duration, mostWatched)
+	watched := 0
+	for _, name := range names {
+		if t := mine[name]; t != nil && watched < mostWatched {
+			watched++
+			pulsing.Go(func() { r.pulse(ctx, over, t, to, pauses) })
+		}
+	}
+	sleep(ctx, 4*pulseGap) // for a first write under the old owner
+	return func() results.Tally {
+		end()
+		pulsing.Wait()
+		close(pauses)
+		h := results.NewHistogram()
+		for pause := range pauses {
+			h.Record(pause)
+		}
+		return h.Tally()
+	}
+}
+
+// pulse writes to a tenant in its old region until the new owner answers, and sends the time since
+// the old one last did. That is the pause as a buyer sees it, with up to a pulseGap more.
+func (r *run) pulse(ctx, over context.Context, t *tenant, to pb.Region, pauses chan<- time.Duration) {
+	random := rand.New(rand.NewPCG(uint64(r.id), t.seal))
+	for last, final := r.now(), false; !final; sleep(ctx, pulseGap) {
+		final = over.Err() != nil
+		w := &write{sendings: 1}
+		t.mu.Lock()
+		w.Keys = []uint32{t.key(0, 1, random)}
+		t.begin(w)
+		t.mu.Unlock()
+		r.compose(t, w, "", random)
+		s := &sending{operation: operation{run: r, tenant: t, intended: r.now(), region: to.Other()}, write: w}
+		answered := make(chan *pb.CommitResponse, 1)
+		s.send(w.request, false, func(result client.Result) {
+			s.answered(result)
+			answered <- result.Response.GetCommit()
+		})
+		if ack := <-answered; ack != nil && ownerOf(ack.Epoch) == to {
+			pauses <- r.now() - last
+			return
+		} else if ack != nil {
+			last = r.now()
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// kind is a kind of operation, in the order of the workload's mixes.
+type kind int
+
+const (
+	update kind = iota
+	conditionalUpdate
+	insert
+	remove
+	batch
+	get
+	getWithToken
+	list
+)
+
+const (
+	// pacerRate is the most that one goroutine is asked to send in a second.
+	pacerRate = 100_000
+	// shortestNap gathers a busy pacer's arrivals. It adds half of itself to the mean latency.
+	shortestNap = 150 * time.Microsecond
+	longestNap  = 20 * time.Millisecond
+	// mostUnanswered bounds the generator's memory when the target stops answering.
+	mostUnanswered = 500_000
+	// thinkTime is from the intended send of a conditional update's read to that of its write.
+	thinkTime = 10 * time.Millisecond
+)
+
+// plan is a phase as this part runs it.
+type plan struct {
+	workload.Phase
+	index          int
+	from, to       time.Duration
+	rate           float64 // of arrivals
+	kinds, tenants workload.Table
+	keys           workload.Table
+	hot            map[int]bool // by rank
+}
+
+func (r *run) plan() []*plan {
+	w := r.Workload
+	keys := map[float64]workload.Table{}
+	var plans []*plan
+	for i, phase := range w.Phases {
+		p := &plan{Phase: phase, index: i, from: w.Start(i), to: w.Start(i + 1)}
+		shares, hot := w.Shares(i)
+		mine := make([]float64, len(r.tenants))
+		for j, t := range r.tenants {
+			mine[j] = shares[t.rank]
+		}
+		rates := append(spread(phase.WritesPerS, phase.WriteMix.Weights()), spread(phase.ReadsPerS, phase.ReadMix.Weights())...)
+		// A conditional update starts with a get, which is one of the phase's gets.
+		rates[get] = max(0, rates[get]-rates[conditionalUpdate])
+		if keys[phase.KeyZipf] == nil {
+			keys[phase.KeyZipf] = workload.NewTable(workload.Zipf(max(w.RecordsPerTenant, 1), phase.KeyZipf))
+		}
+		if p.rate = workload.Sum(rates) * workload.Sum(mine); p.rate > 0 {
+			p.kinds, p.tenants, p.keys, p.hot = workload.NewTable(rates), workload.NewTable(mine), keys[phase.KeyZipf], hot
+		}
+		plans = append(plans, p)
+	}
+	return plans
+}
+
+// spread divides a rate by weights.
+func spread(rate float64, weights []float64) []float64 {
+	if total := workload.Sum(weights); total > 0 {
+		for i := range weights {
+			weights[i] *= rate / total
+		}
+	}
+	return weights
+}
+
+// offer sends a phase's operations. It returns when the last is sent, not when it is answered.
+func (r *run) offer(ctx context.Context, p *plan) {
+	var pacers sync.WaitGroup
+	n := int(math.Ceil(p.rate / pacerRate))
+	for i := range n {
+		stream := uint64(r.Part)<<40 | uint64(p.index)<<20 | uint64(i)
+		pacer := &pacer{
+			run: r, plan: p, random: rand.New(rand.NewPCG(uint64(r.Workload.Seed), stream)),
+			content: rand.New(rand.NewPCG(uint64(r.id), stream)),
+		}
+		pacers.Go(func() { pacer.pace(ctx, p.rate/float64(n)) })
+	}
+	pacers.Wait()
+	r.sleepUntil(ctx, p.to)
+}
+
+// pacer is one stream of Poisson arrivals.
+type pacer struct {
+	*run
+	plan    *plan
+	random  *rand.Rand // from the seed: who does what, and when
+	content *rand.Rand // new in every run
+	// thinking is the conditional updates whose writes are not yet due, in order.
+	thinking []*conditional
+}
+
+func (p *pacer) pace(ctx context.Context, rate float64) {
+	gap := func() time.Duration { return workload.Duration(min(p.random.ExpFloat64()/rate, 2*p.plan.Seconds)) }
+	next := p.plan.from + gap()
+	for sent := 0; next < p.plan.to && ctx.Err() == nil; {
+		now := p.now()
+		for ; next <= now && next < p.plan.to; next += gap() {
+			if sent++; sent%16 == 0 {
+				now = p.now()
+				p.recorder.add(sent/16, sample{series: results.Lateness, intended: next, answered: now, outcome: timed})
+				p.release(now)
+			}
+			p.start(next)
+		}
+		p.release(now)
+		wake := next
+		if len(p.thinking) > 0 {
+			wake = min(wake, p.thinking[0].due)
+		}
+		nap(min(max(wake-p.now(), shortestNap), longestNap))
+	}
+	for _, c := range p.thinking {
+		time.AfterFunc(c.due-p.now(), c.proceed)
+	}
+}
+
+// release lets the conditional updates that are due go on.
+func (p *pacer) release(now time.Duration) {
+	for len(p.thinking) > 0 && p.thinking[0].due <= now {
+		p.thinking[0].proceed()
+		p.thinking[0], p.thinking = nil, p.thinking[1:]
+	}
+}
+
+// nap sleeps in the kernel. An idle Go process rounds its own timers up to a millisecond, which
+// would be charged to the servers.
+func nap(d time.Duration) {
+	timeout := unix.NsecToTimeval(d.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout) // if a signal ends it early, the caller naps again
+}
+
+// start begins the operation that arrives at the given time.
+func (p *pacer) start(intended time.Duration) {
+	k := kind(p.plan.kinds.Draw(p.random))
+	t := p.tenants[p.plan.tenants.Draw(p.random)]
+	op := operation{run: p.run, tenant: t, intended: intended, bystander: p.plan.hot != nil && !p.plan.hot[t.rank]}
+	series, remoteShare := results.Write, p.plan.RemoteWriteShare
+	if k >= get {
+		series, remoteShare = results.Read, p.plan.RemoteReadShare
+	}
+	op.region = p.regionFor(t, remoteShare)
+	switch {
+	case p.unanswered.Load() >= mostUnanswered:
+		op.record(series, refused, results.Dropped)
+	case k >= get:
+		p.startRead(op, k)
+	case k == conditionalUpdate:
+		p.startConditional(op)
+	default:
+		p.startWrite(op, k)
+	}
+}
+
+func (p *pacer) regionFor(t *tenant, remoteShare float64) pb.Region {
+	region := t.owner()
+	if p.random.Float64() < remoteShare {
+		region = region.Other()
+	}
+	return p.avoidDown(region)
+}
+
+// drawKey returns a live key by popularity. The tenant's lock is held.
+func (p *pacer) drawKey(t *tenant) uint32 {
+	return t.key(uint64(p.plan.keys.Draw(p.random)), uint64(len(p.plan.keys)), p.content)
+}

@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/bench/oracle"
+	"tidewell.dev/homeport/internal/bench/results"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// read is a get or a list under way.
+type read struct {
+	operation
+	key   uint32
+	limit int   // of a list, which is of the group of keys around key
+	after token // of a token read
+	// then, if set, is given what a get found, or nil if it failed.
+	then func(seen *oracle.Sight, etag string)
+}
+
+func (p *pacer) startRead(op operation, k kind) {
+	rd, t := &read{operation: op}, op.tenant
+	t.mu.Lock()
+	if rd.key = p.drawKey(t); k == getWithToken {
+		rd.after, rd.key = t.latest, t.latest.key
+	}
+	t.mu.Unlock()
+	if k == list {
+		rd.limit = p.plan.ListLimit
+	}
+	rd.dispatch()
+}
+
+func (rd *read) dispatch() {
+	if rd.limit > 0 {
+		prefix, _, _ := oracle.Group(rd.key, rd.limit)
+		list := &pb.ListRequest{Tenant: rd.tenant.name, Prefix: prefix, Limit: uint32(rd.limit)}
+		rd.send(&pb.Request{Body: &pb.Request_List{List: list}}, false, rd.answered)
+		return
+	}
+	hopeless := rd.series() == results.FarTokenRead && rd.run.regions[rd.region].behind.Load()
+	rd.send(getRequest(rd.tenant, rd.key, rd.after.text), hopeless, rd.answered)
+}
+
+// getRequest makes a get in one allocation, and its key in another.
+func getRequest(t *tenant, key uint32, after string) *pb.Request {
+	all := &struct {
+		request pb.Request
+		body    pb.Request_Get
+		get     pb.GetRequest
+	}{get: pb.GetRequest{Tenant: t.name, Key: oracle.KeyName(key), After: after}}
+	all.request.Body, all.body.Get = &all.body, &all.get
+	return &all.request
+}
+
+func (rd *read) series() results.Series {
+	switch {
+	case rd.limit > 0:
+		return results.List
+	case rd.after.text == "":
+		return results.Read
+	case rd.region != ownerOf(rd.after.at.Epoch):
+		return results.FarTokenRead
+	}
+	return results.TokenRead
+}
+
+func (rd *read) answered(result client.Result) {
+	defer rd.run.unanswered.Add(-1)
+	switch refusal := result.Err; {
+	case rd.limit > 0 && refusal == nil:
+		rd.record(results.List, served, "")
+		rd.checkPage(result.Response.GetList())
+	case refusal == nil:
+		rd.record(rd.series(), served, "")
+		rd.checkGet(result)
+	case rd.limit == 0 && refusal.Code == pb.Code_CODE_NOT_FOUND:
+		rd.record(rd.series(), notFound, "")
+		rd.checkGet(result)
+	case rd.moveOn(refusal):
+		rd.dispatch()
+	default:
+		rd.refuse(rd.series(), refusal)
+		if refusal.Code == pb.Code_CODE_STRANDED {
+			rd.stranded()
+		}
+		if rd.then != nil {
+			rd.then(nil, "")
+		}
+	}
+}
+
+// stranded notes the fate of the read's token. The buyer who is told of it drops that token.
+func (rd *read) stranded() {
+	t := rd.tenant
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.order.ToldStranded(rd.after.at)
+	if t.latest.at == rd.after.at {
+		t.latest.text = ""
+	}
+}
+
+func (rd *read) checkGet(result client.Result) {
+	t := rd.tenant
+	seen, whole := rd.run.sightOf(t, rd.key, result)
+	t.learnEpoch(seen.At.Epoch)
+	if whole {
+		t.mu.Lock()
+		if t.order.Saw(seen); rd.after.text != "" {
+			t.order.Honoured(rd.after.at, seen.At)
+		}
+		t.mu.Unlock()
+	}
+	if rd.then != nil {
+		rd.then(new(seen), result.Response.GetGet().GetEtag())
+	}
+}
+
+// sightOf returns what a get showed, whether or not it found a document, and whether that was whole.
+func (r *run) sightOf(t *tenant, key uint32, result client.Result) (oracle.Sight, bool) {
+	if absent := result.Err; absent != nil {
+		return oracle.Sight{At: oracle.Position{Epoch: absent.Epoch, Seq: absent.Seq}, Key: key}, true
+	}
+	found := result.Response.GetGet()
+	return r.open(t, oracle.Position{Epoch: found.GetEpoch(), Seq: found.GetSeq()}, key, found.GetValue())
+}
+
+func (r *run) open(t *tenant, at oracle.Position, key uint32, doc []byte) (oracle.Sight, bool) {
+	stamp, err := oracle.Open(doc, t.seal, key)
+	if err != nil {
+		r.wrong(t, "%s at %v showed %v: %.80q", oracle.KeyName(key), at, err, doc)
+	}
+	return oracle.Sight{At: at, Key: key, Version: stamp.Version(r.id)}, err == nil
+}
+
+// checkPage judges each record of a page, and the absence of each key that the page passes over.
+func (rd *read) checkPage(page *pb.ListResponse) {
+	t, at := rd.tenant, oracle.Position{Epoch: page.GetEpoch(), Seq: page.GetSeq()}
+	prefix, lowest, highest := oracle.Group(rd.key, rd.limit)
+	if len(page.GetItems()) > rd.limit {
+		rd.run.wrong(t, "a list of at most %d had %d records", rd.limit, len(page.Items))
+	}
+	t.learnEpoch(at.Epoch)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := int64(highest) // names count down
+	passOver := func(until int64) {
+		for next = min(next, int64(t.next)-1); next > until; next-- {
+			t.order.Saw(oracle.Sight{At: at, Key: uint32(next)})
+		}
+	}
+	for _, item := range page.GetItems() {
+		key, ok := oracle.ParseKey(item.Key)
+		if !ok || int64(key) > next || key < lowest {
+			rd.run.wrong(t, "a list of %q at %v had %q out of place", prefix, at, item.Key)
+			return
+		}
+		passOver(int64(key))
+		if seen, whole := rd.run.open(t, at, key, item.Value); whole {
+			t.order.Saw(seen)
+		}
+		next = int64(key) - 1
+	}
+	if page.GetNext() == "" {
+		passOver(int64(lowest) - 1)
+	}
+}

@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"time"
+
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+)
+
+// outcome is how an operation ended.
+type outcome uint8
+
+const (
+	served outcome = iota
+	notFound
+	conditionFailed
+	refused
+	// timed is a measurement that is no operation.
+	timed
+)
+
+type sample struct {
+	series             results.Series
+	code               string // of a refusal
+	intended, answered time.Duration
+	outcome            outcome
+	bystander          bool
+}
+
+const (
+	gatherGap   = 20 * time.Millisecond
+	progressGap = 5 * time.Second
+)
+
+// recorder turns samples into a timeline. Operations only append to one of several trays; one
+// goroutine empties those, and owns the histograms.
+type recorder struct {
+	trays [16]struct {
+		sync.Mutex
+		samples []sample
+		_       [32]byte // a cache line each
+	}
+	spare []sample
+
+	length  time.Duration
+	seconds []results.Second
+	starts  []time.Duration // of the seconds
+	// open has the full histograms of recent seconds. They are too large to keep for all.
+	open map[int]map[results.Series]results.Histogram
+}
+
+func newRecorder(w *workload.Workload) *recorder {
+	rec := &recorder{length: w.Start(len(w.Phases)), seconds: results.Timeline(w), open: map[int]map[results.Series]results.Histogram{}}
+	for _, s := range rec.seconds {
+		rec.starts = append(rec.starts, workload.Duration(s.At))
+	}
+	return rec
+}
+
+// add takes a sample from any goroutine. Those with different lanes seldom wait for each other.
+func (rec *recorder) add(lane int, s sample) {
+	tray := &rec.trays[lane%len(rec.trays)]
+	tray.Lock()
+	tray.samples = append(tray.samples, s)
+	tray.Unlock()
+}
+
+// gather empties the trays.
+func (rec *recorder) gather() {
+	for i := range rec.trays {
+		tray := &rec.trays[i]
+		tray.Lock()
+		rec.spare, tray.samples = tray.samples, rec.spare[:0]
+		tray.Unlock()
+		for j := range rec.spare {
+			rec.count(&rec.spare[j])
+		}
+	}
+}
+
+func (rec *recorder) count(s *sample) {
+	second := rec.secondOf(s.intended)
+	if s.outcome != timed {
+		rec.seconds[second].Offered++
+	}
+	switch s.outcome {
+	case refused:
+		rec.seconds[second].Refuse(results.Refusals{Series: s.series, Code: s.code, Count: 1})
+		return
+	case served, notFound, timed:
+		rec.time(second, s.series, s)
+	}
+	if s.outcome == timed {
+		return
+	}
+	switch {
+	case s.bystander && s.series == results.Write && s.outcome == served:
+		rec.time(second, results.OthersWrite, s)
+	case s.bystander && s.series == results.Read:
+		rec.time(second, results.OthersRead, s)
+	}
+	if s.answered < rec.length {
+		countAnswer(&rec.seconds[rec.secondOf(s.answered)], s)
+	}
+}
+
+func countAnswer(in *results.Second, s *sample) {
+	if s.series == results.Write || s.series == results.FarWrite {
+		in.Writes++
+	} else {
+		in.Reads++
+	}
+	switch s.outcome {
+	case conditionFailed:
+		in.ConditionsFailed++
+	case notFound:
+		in.NotFound++
+	}
+}
+
+func (rec *recorder) secondOf(at time.Duration) int {
+	if i := int(at / time.Second); i >= 0 && i+1 < len(rec.starts) && rec.starts[i] <= at && at < rec.starts[i+1] {
+		return i // as it is until a phase ends on a fraction
+	}
+	return max(0, sort.Search(len(rec.starts), func(i int) bool { return rec.starts[i] > at })-1)
+}
+
+func (rec *recorder) time(second int, series results.Series, s *sample) {
+	histograms := rec.open[second]
+	if histograms == nil {
+		histograms = map[results.Series]results.Histogram{}
+		rec.open[second] = histograms
+	}
+	h, ok := histograms[series]
+	if !ok {
+		h = results.NewHistogram()
+		histograms[series] = h
+	}
+	h.Record(s.answered - s.intended)
+}
+
+// seal packs the histograms of the seconds before the given one. A later sample opens one again.
+func (rec *recorder) seal(before int) {
+	for second, histograms := range rec.open {
+		if second < before {
+			for series, h := range histograms {
+				rec.seconds[second].AddLatency(series, h.Tally())
+			}
+			delete(rec.open, second)
+		}
+	}
+}
+
+func (rec *recorder) close() []results.Second {
+	rec.gather()
+	rec.seal(len(rec.seconds))
+	return rec.seconds
+}
+
+// collect runs the recorder, and tells how the last few seconds went.
+func (r *run) collect(ctx context.Context) {
+	rec, told, sealed := r.recorder, 0, 0
+	for sleep(ctx, gatherGap) {
+		rec.gather()
+		// A second is left open for one more, by when nearly all of its answers have come.
+		if done := rec.secondOf(r.now() - time.Second); done > sealed {
+			sealed = done
+			rec.seal(sealed)
+		}
+		if sealed-told >= int(progressGap/time.Second) {
+			r.tell(rec.seconds[told:sealed], rec.starts[sealed]-rec.starts[told])
+			told = sealed
+		}
+	}
+}
+
+func (r *run) tell(seconds []results.Second, length time.Duration) {
+	var writes, reads, refusals uint64
+	write, read := results.NewHistogram(), results.NewHistogram()
+	for _, s := range seconds {
+		writes, reads = writes+s.Writes, reads+s.Reads
+		write.Add(s.Latency[results.Write])
+		read.Add(s.Latency[results.Read])
+		for _, refused := range s.Refusals {
+			refusals += refused.Count
+		}
+	}
+	last := seconds[len(seconds)-1]
+	r.say("%s %5.0f s  %6.0f writes/s p99 %6.1f ms  %7.0f reads/s p99 %6.1f ms  %d refused  %s",
+		r.Workload.Phases[last.Phase].Name, last.At+1, float64(writes)/length.Seconds(), write.Milliseconds(99),
+		float64(reads)/length.Seconds(), read.Milliseconds(99), refusals, r.describeRegions())
+}

@@ -1,0 +1,250 @@
+package results
+
+import (
+	"bytes"
+	"fmt"
+	"html"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// The picture is panels above one another, on one axis of time.
+const (
+	plotWidth   = 900
+	plotLeft    = 64
+	plotRight   = plotWidth - 20
+	plotTop     = 96
+	panelHeight = 150
+	panelStep   = panelHeight + 52
+	// mostPoints of a line are drawn. Each stands for the worst of the seconds in it.
+	mostPoints = 600
+)
+
+// Colours that readers who are colour-blind can tell apart (Okabe and Ito).
+const (
+	blue   = "#0072b2"
+	orange = "#d55e00"
+	green  = "#009e73"
+	pink   = "#cc79a7"
+)
+
+type panel struct {
+	title       string
+	logarithmic bool
+	lines       []line
+}
+
+type line struct {
+	name, colour string
+	// values has one for each second, and NaN where there is none.
+	values []float64
+}
+
+// Plot draws the run as SVG.
+func (r *Raw) Plot() []byte {
+	lag, backlog := func(s Status) float64 { return 1000 * s.LagSeconds }, func(s Status) float64 { return float64(s.Backlog) }
+	panels := []panel{
+		{"Latency, p99 of each second (ms)", true, []line{
+			{"far write", pink, r.p99s(FarWrite)}, {"read", green, r.p99s(Read)}, {"write", blue, r.p99s(Write)}}},
+		{"Lag (ms)", true, []line{
+			{"east reports", pink, r.reported("east", lag)}, {"west reports", orange, r.reported("west", lag)},
+			{"measured p99, by time of the write", blue, r.p99s(Lag)}}},
+		{"Backlog (events)", false, []line{{"east", pink, r.reported("east", backlog)}, {"west", orange, r.reported("west", backlog)}}},
+		{"Operations a second", false, []line{
+			{"refused", orange, r.rates(Second.refused)},
+			{"reads", green, r.rates(func(s Second) uint64 { return s.Reads })},
+			{"writes", blue, r.rates(func(s Second) uint64 { return s.Writes })}}},
+	}
+	c := &canvas{raw: r, length: r.Workload.Start(len(r.Workload.Phases)).Seconds()}
+	bottom := plotTop + (len(panels)-1)*panelStep + panelHeight
+	c.add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="system-ui,sans-serif" font-size="12" fill="#444">`, plotWidth, bottom+44)
+	c.add(`<rect width="100%%" height="100%%" fill="#fff"/>`)
+	c.add(`<text x="%d" y="26" font-size="16" font-weight="600" fill="#111">%s, %d tenants</text>`, plotLeft, html.EscapeString(r.Workload.Name), r.Workload.Tenants)
+	c.markEvents(bottom)
+	for i, p := range panels {
+		c.drawPanel(p, plotTop+i*panelStep)
+	}
+	c.add(`<text x="%d" y="%d" text-anchor="middle">seconds</text></svg>`, (plotLeft+plotRight)/2, bottom+36)
+	return c.Bytes()
+}
+
+func (s Second) refused() (n uint64) {
+	for _, refusals := range s.Refusals {
+		n += refusals.Count
+	}
+	return n
+}
+
+func (r *Raw) p99s(series Series) []float64 {
+	h := NewHistogram()
+	return r.eachSecond(func(s Second, _ float64) float64 {
+		if len(s.Latency[series]) == 0 {
+			return math.NaN()
+		}
+		h.hdr.Reset()
+		h.Add(s.Latency[series])
+		return h.Milliseconds(99)
+	})
+}
+
+func (r *Raw) rates(count func(Second) uint64) []float64 {
+	return r.eachSecond(func(s Second, length float64) float64 { return float64(count(s)) / length })
+}
+
+// reported returns the highest of some figure in a region's statuses.
+func (r *Raw) reported(region string, figure func(Status) float64) []float64 {
+	return r.eachSecond(func(s Second, length float64) float64 {
+		highest := math.NaN()
+		for _, status := range r.statusesBetween(s.At, s.At+length) {
+			if status.Region == region && status.State != "" {
+				highest = higher(highest, figure(status))
+			}
+		}
+		return highest
+	})
+}
+
+func (r *Raw) eachSecond(value func(s Second, length float64) float64) []float64 {
+	values := make([]float64, len(r.Seconds))
+	for i, s := range r.Seconds {
+		values[i] = value(s, min(1, r.Workload.Start(s.Phase+1).Seconds()-s.At))
+	}
+	return values
+}
+
+// higher is max, but takes NaN for nothing.
+func higher(a, b float64) float64 {
+	if math.IsNaN(a) || b > a {
+		return b
+	}
+	return a
+}
+
+type canvas struct {
+	bytes.Buffer
+	raw    *Raw
+	length float64
+}
+
+func (c *canvas) add(format string, args ...any) { fmt.Fprintf(c, format+"\n", args...) }
+
+func (c *canvas) x(at float64) float64 { return plotLeft + (plotRight-plotLeft)*at/c.length }
+
+// markEvents draws a line down all panels for each event, and names the phases if there are several.
+func (c *canvas) markEvents(bottom int) {
+	w := c.raw.Workload
+	for i, p := range w.Phases {
+		from, to := c.x(w.Start(i).Seconds()), c.x(w.Start(i+1).Seconds())
+		if i%2 == 1 {
+			c.add(`<rect x="%.1f" y="34" width="%.1f" height="%d" fill="#f6f6f6"/>`, from, to-from, bottom-34)
+		}
+		if len(w.Phases) > 1 {
+			c.add(`<text x="%.1f" y="46" text-anchor="middle" fill="#777">%s</text>`, (from+to)/2, html.EscapeString(p.Name))
+		}
+	}
+	events := w.Schedule()
+	if !c.raw.ExternalFaults {
+		events = nil
+		for _, e := range c.raw.Events {
+			events = append(events, e.Event)
+		}
+	}
+	for i, e := range events {
+		if e.AtS >= c.length {
+			continue
+		}
+		x, y, anchor, gap := c.x(e.AtS), 60+i%2*13, "start", 4.0
+		if x > plotRight-110 {
+			anchor, gap = "end", -4
+		}
+		c.add(`<path d="M%.1f %dV%d" stroke="#999" stroke-dasharray="3 3"/>`, x, y-9, bottom)
+		c.add(`<text x="%.1f" y="%d" text-anchor="%s" font-size="11">%s</text>`, x+gap, y, anchor, html.EscapeString(e.String()))
+	}
+}
+
+func (c *canvas) drawPanel(p panel, top int) {
+	c.add(`<text x="%d" y="%d" font-weight="600" fill="#111">%s</text>`, plotLeft, top-8, p.title)
+	c.add(`<text x="%d" y="%d" text-anchor="end">`, plotRight, top-8)
+	for _, l := range slices.Backward(p.lines) {
+		c.add(`<tspan dx="12" fill="%s">&#9632; %s</tspan>`, l.colour, l.name)
+	}
+	c.add(`</text>`)
+	ticks, height := p.scale()
+	y := func(v float64) float64 { return float64(top) + panelHeight*(1-height(v)) }
+	for _, tick := range ticks {
+		c.add(`<path d="M%d %.1fH%d" stroke="#e2e2e2"/>`, plotLeft, y(tick), plotRight)
+		c.add(`<text x="%d" y="%.1f" text-anchor="end">%s</text>`, plotLeft-8, y(tick)+4, short(tick))
+	}
+	for at, step := 0.0, roundStep(c.length/10); at <= c.length; at += step {
+		c.add(`<text x="%.1f" y="%d" text-anchor="middle">%.6g</text>`, c.x(at), top+panelHeight+16, at)
+	}
+	for _, l := range p.lines {
+		c.drawLine(l, y)
+	}
+}
+
+func (c *canvas) drawLine(l line, y func(float64) float64) {
+	fmt.Fprintf(c, `<path fill="none" stroke="%s" stroke-width="1.5" stroke-linejoin="round" stroke-linecap="round" d="`, l.colour)
+	stride, drawing := (len(l.values)+mostPoints-1)/mostPoints, false
+	for i := 0; i < len(l.values); i += stride {
+		worst := math.NaN()
+		for _, v := range l.values[i:min(i+stride, len(l.values))] {
+			worst = higher(worst, v)
+		}
+		x := c.x(min(c.raw.Seconds[i].At+float64(stride)/2, c.length))
+		if !math.IsNaN(worst) && drawing {
+			fmt.Fprintf(c, "L%.1f %.1f", x, y(worst))
+		} else if !math.IsNaN(worst) {
+			fmt.Fprintf(c, "M%.1f %.1fh0", x, y(worst))
+		}
+		drawing = !math.IsNaN(worst)
+	}
+	c.add(`"/>`)
+}
+
+// scale returns the panel's grid lines, and how high a value stands in it, from 0 to 1.
+func (p panel) scale() (ticks []float64, height func(float64) float64) {
+	least, most := math.Inf(1), 1.0
+	for _, l := range p.lines {
+		for _, v := range l.values {
+			if v > 0 {
+				least, most = min(least, v), max(most, v)
+			}
+		}
+	}
+	if !p.logarithmic {
+		step := roundStep(most / 4)
+		for v := 0.0; v < most+step; v += step {
+			ticks = append(ticks, v)
+		}
+		return ticks, func(v float64) float64 { return v / ticks[len(ticks)-1] }
+	}
+	high := math.Ceil(math.Log10(most))
+	low := min(math.Floor(math.Log10(max(least, 0.1))), high-1)
+	for power := low; power <= high; power++ {
+		ticks = append(ticks, math.Pow(10, power))
+	}
+	return ticks, func(v float64) float64 { return max(0, (math.Log10(v)-low)/(high-low)) }
+}
+
+// roundStep returns the first of 1, 2 and 5 times a power of ten that is no less than step.
+func roundStep(step float64) float64 {
+	power := math.Pow(10, math.Floor(math.Log10(step)))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*power >= step {
+			return factor * power
+		}
+	}
+	return 10 * power
+}
+
+func short(v float64) string {
+	switch {
+	case v >= 1e6:
+		return short(v/1e6) + "M"
+	case v >= 1e3:
+		return short(v/1e3) + "k"
+	}
+	return strconv.FormatFloat(v, 'g', 4, 64)
+}

@@ -1,0 +1,255 @@
+// Package bench is the load generator: it loads a workload's data, runs its phases, checks every
+// answer and records what it measured.
+//
+// Arrivals are open-loop. Each operation has an intended time that no answer can delay, and is
+// timed from then to its last answer, so a stall of the servers or of the generator counts in full.
+//
+// Several generators can share a run without talking to each other. Each drives its own tenants,
+// and so knows every write that its checks depend on. Part 0 also carries out the events and
+// records what is about the cluster as a whole.
+//
+// Operations run on callbacks and not on goroutines. All that they share is in a tenant, under its
+// lock, or goes to the recorder.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/bench/workload"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Target is the system under test. A [client.Client] is one.
+type Target interface{ Send(client.Call) }
+
+// Config describes a run.
+type Config struct {
+	Workload *workload.Workload
+	Target   Target
+	// TwoSites says that the cluster has no witness.
+	TwoSites bool
+	// Faults carries out the events of links and processes, unless they are left to someone else.
+	Faults         Faults
+	ExternalFaults bool
+	// Meter returns the CPU time that all the servers have used, and the memory of the largest.
+	Meter func(context.Context) (cpuSeconds float64, memoryBytes uint64)
+	// This generator is number Part, from 0, of Parts.
+	Part, Parts int
+	// StartAt is when the first phase begins. Zero means once the data is loaded.
+	StartAt time.Time
+	// Patience is how long the cluster may take to come to rest after the last phase.
+	Patience time.Duration
+	Progress io.Writer
+}
+
+type run struct {
+	Config
+	id      uint32 // in its documents and idempotency keys
+	tenants []*tenant
+	zero    time.Time // the start of the first phase
+
+	recorder *recorder
+	regions  [pb.West + 1]regionWatch
+	// fresh hands new acknowledgements to whichever lag probe is idle.
+	fresh      chan freshWrite
+	unanswered atomic.Int64
+
+	mu  sync.Mutex
+	raw results.Raw
+}
+
+func newRun(c Config) *run {
+	c.Parts = max(c.Parts, 1)
+	return &run{
+		Config: c, id: cmp.Or(rand.Uint32(), 1), fresh: make(chan freshWrite),
+		raw: results.Raw{Workload: c.Workload, Parts: c.Parts, ExternalFaults: c.ExternalFaults},
+	}
+}
+
+// Load puts the workload's data in place, so that later runs can start at once.
+func Load(ctx context.Context, c Config) error { return newRun(c).load(ctx) }
+
+// Run loads whatever data is missing, runs the phases, undoes any fault that is left, and audits the
+// data. Wrong answers are in the results; an error means that there are none.
+func Run(ctx context.Context, c Config) (*results.Raw, error) {
+	r := newRun(c)
+	if err := r.load(ctx); err != nil {
+		return nil, err
+	}
+	plans := r.plan()
+	if err := r.setClock(); err != nil {
+		return nil, err
+	}
+	r.recorder = newRecorder(c.Workload)
+	watching, stopWatching := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer stopWatching()
+	watchers.Go(func() { r.collect(watching) })
+	watchers.Go(func() { r.watch(watching, pb.East) })
+	watchers.Go(func() { r.watch(watching, pb.West) })
+	if r.Part == 0 {
+		watchers.Go(func() { r.meter(watching) })
+	}
+
+	if err := r.drive(ctx, plans); err != nil {
+		return nil, err
+	}
+	stopWatching()
+	watchers.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	raw := r.raw
+	raw.Seconds = r.recorder.close()
+	return &raw, nil
+}
+
+// drive runs the phases and their events, and then the audit.
+func (r *run) drive(ctx context.Context, plans []*plan) error {
+	traffic, stopTraffic := context.WithCancelCause(ctx)
+	defer stopTraffic(nil)
+	ending, giveUp := context.WithDeadline(traffic, r.zero.Add(r.length()+r.Patience))
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	defer giveUp()
+	followers.Go(func() {
+		if err := r.direct(ending); err != nil {
+			stopTraffic(err)
+		}
+	})
+	for range max(lagProbes/r.Parts, 2) {
+		followers.Go(func() { r.probeLag(ending) })
+	}
+
+	generator := results.Generator{Part: r.Part, Cores: runtime.GOMAXPROCS(0)}
+	for _, p := range plans {
+		r.sleepUntil(traffic, p.from)
+		before, _ := ownUsage()
+		r.offer(traffic, p)
+		after, _ := ownUsage()
+		generator.CoresBusy = append(generator.CoresBusy, (after-before).Seconds()/p.Seconds)
+	}
+	followers.Wait()
+	if traffic.Err() != nil {
+		return context.Cause(traffic)
+	}
+	if err := r.audit(ending); err != nil {
+		r.note(func(v *results.Verdict) { v.Evidence = append(v.Evidence, "the audit did not finish: "+err.Error()) })
+	}
+	_, generator.PeakMemoryBytes = ownUsage()
+	r.raw.Generators = []results.Generator{generator}
+	return ctx.Err()
+}
+
+// setClock fixes the start of the first phase.
+func (r *run) setClock() error {
+	const warning = 300 * time.Millisecond // for the first samples of status and usage
+	now := time.Now()
+	r.raw.Started = cmp.Or(r.StartAt, now.Add(warning))
+	wait := r.raw.Started.Sub(now)
+	if wait < 0 {
+		return fmt.Errorf("the data was ready %v after the time to start; it is loaded now, so run again", -wait.Round(time.Millisecond))
+	}
+	r.zero = now.Add(wait) // on the monotonic clock
+	return nil
+}
+
+func (r *run) now() time.Duration { return time.Since(r.zero) }
+
+func (r *run) length() time.Duration { return r.Workload.Start(len(r.Workload.Phases)) }
+
+// sleepUntil reports whether that time of the run came before the context ended.
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// ask makes one call in a region and waits for it, with the target's own retries.
+func (r *run) ask(ctx context.Context, region pb.Region, timeout time.Duration, request *pb.Request) client.Result {
+	return r.wait(ctx, client.Call{Request: request, Prefer: region, Pinned: true, Timeout: timeout})
+}
+
+func (r *run) wait(ctx context.Context, call client.Call) client.Result {
+	answered := make(chan client.Result, 1)
+	call.Done = func(result client.Result) { answered <- result }
+	r.Target.Send(call)
+	select {
+	case result := <-answered:
+		return result
+	case <-ctx.Done():
+		return client.Result{Err: pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "%v", ctx.Err())}
+	}
+}
+
+// insist repeats a call while it is refused for a reason that may pass, for as long as it has patience.
+func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request) (*pb.Response, error) {
+	for deadline := time.Now().Add(r.Patience); ; {
+		result := r.ask(ctx, region, min(r.Patience, 5*time.Minute), request)
+		if result.Err == nil {
+			return result.Response, nil
+		}
+		if !passing(result.Err.Code) || time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
+			return nil, result.Err
+		}
+	}
+}
+
+// passing reports whether a refusal says only that the time was wrong.
+func passing(code pb.Code) bool {
+	switch code {
+	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_FENCED,
+		pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_NOT_CAUGHT_UP:
+		return true
+	}
+	return false
+}
+
+// note changes the verdict.
+func (r *run) note(change func(*results.Verdict)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.raw.Verdict)
+}
+
+// wrong counts a wrong answer about a tenant.
+func (r *run) wrong(t *tenant, format string, args ...any) {
+	r.accuse(&r.raw.Verdict.WrongAnswers, t, format, args...)
+}
+
+// lost counts a lost write of a tenant.
+func (r *run) lost(t *tenant, format string, args ...any) {
+	r.accuse(&r.raw.Verdict.LostWrites, t, format, args...)
+}
+
+func (r *run) accuse(count *uint64, t *tenant, format string, args ...any) {
+	const mostEvidence = 20
+	r.note(func(v *results.Verdict) {
+		if *count++; *count <= mostEvidence {
+			line := fmt.Sprintf("at %.2f s, tenant %s: %s", r.now().Seconds(), t.name, fmt.Sprintf(format, args...))
+			v.Evidence = append(v.Evidence, line)
+			fmt.Fprintln(r.Progress, "WRONG:", line)
+		}
+	})
+}
+
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", args...)
+}

@@ -1,0 +1,70 @@
+package workload
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// TenantName names the tenant of a Zipf rank. The name includes a mark of everything that decides
+// its data, so workloads with the same data set share one load, and others never meet.
+func (w *Workload) TenantName(rank int) string {
+	mark := crc32.ChecksumIEEE(fmt.Append(nil, w.Seed, w.RecordsPerTenant, w.EastHomeShare, w.ValueBytes))
+	return fmt.Sprintf("shop-%06x-%05d", mark>>8, rank)
+}
+
+// Home deals the ranks out to the regions evenly, so that each gets its share of the busy tenants too.
+func (w *Workload) Home(rank int) pb.Region {
+	if math.Ceil(float64(rank+1)*w.EastHomeShare) > math.Ceil(float64(rank)*w.EastHomeShare) {
+		return pb.East
+	}
+	return pb.West
+}
+
+// Shares returns each tenant's share of a phase's traffic, and the phase's hot tenants.
+func (w *Workload) Shares(phase int) (shares []float64, hot map[int]bool) {
+	p := &w.Phases[phase]
+	shares = Zipf(w.Tenants, p.TenantZipf)
+	if p.HotTenants.Share == 0 {
+		return shares, nil
+	}
+	for rank := range shares {
+		shares[rank] *= 1 - p.HotTenants.Share
+	}
+	hot = map[int]bool{}
+	for _, rank := range rand.New(rand.NewPCG(uint64(w.Seed), uint64(phase))).Perm(w.Tenants)[:p.HotTenants.Count] {
+		shares[rank] += p.HotTenants.Share / float64(p.HotTenants.Count)
+		hot[rank] = true
+	}
+	return shares, hot
+}
+
+// Split returns the ranks of the tenants that one of several generators drives. Every generator
+// works out the same split alone. A tenant belongs to one, which so knows all its writes, and each
+// drives its tenants at their full rates, so the sum has the workload's skew.
+func (w *Workload) Split(part, parts int) []int {
+	weights := make([]float64, w.Tenants)
+	for _, p := range w.Phases {
+		for rank, share := range Zipf(w.Tenants, p.TenantZipf) {
+			weights[rank] += share * p.Seconds * (1 + p.WritesPerS + p.ReadsPerS)
+		}
+	}
+	var ranks []int
+	load := make([]float64, parts)
+	for rank, weight := range weights {
+		lightest := parts - 1 // part 0 has other duties, so the busiest tenant goes elsewhere
+		for i := lightest; i >= 0; i-- {
+			if load[i] < load[lightest] {
+				lightest = i
+			}
+		}
+		load[lightest] += weight
+		if lightest == part {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks
+}
