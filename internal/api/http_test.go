@@ -1,0 +1,161 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/danielgtaylor/huma/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// awkward would be changed by any re-encoding.
+const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
+
+// populate sets every field of a message.
+func populate(message protoreflect.Message) {
+	for field := range each(message.Descriptor().Fields()) {
+		value := message.NewField(field)
+		if field.IsList() {
+			value = value.List().NewElement()
+		}
+		switch field.Kind() {
+		case protoreflect.MessageKind:
+			populate(value.Message())
+		case protoreflect.StringKind:
+			value = protoreflect.ValueOf("text")
+		case protoreflect.BytesKind:
+			value = protoreflect.ValueOf([]byte(awkward))
+		case protoreflect.EnumKind:
+			value = protoreflect.ValueOfEnum(1)
+		case protoreflect.Uint64Kind:
+			value = protoreflect.ValueOf(uint64(7))
+		}
+		if field.IsList() {
+			message.Mutable(field).List().Append(value)
+		} else {
+			message.Set(field, value)
+		}
+	}
+}
+
+func TestEveryMessageRendersAsItsSchemaSays(t *testing.T) {
+	for field := range bodies(&pb.Response{}) {
+		schemas := huma.NewMapRegistry(schemaPrefix, huma.DefaultSchemaNamer)
+		schema := messageSchema(schemas, field.Message())
+		for _, s := range schemas.Map() {
+			s.AdditionalProperties = false
+			s.PrecomputeMessages()
+		}
+		message := (&pb.Response{}).ProtoReflect().Mutable(field).Message()
+		populate(message)
+		text := appendMessage(nil, message)
+		var parsed any
+		if err := json.Unmarshal(text, &parsed); err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		var result huma.ValidateResult
+		if huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, parsed, &result); len(result.Errors) > 0 {
+			t.Errorf("%s: %v", text, result.Errors)
+		}
+	}
+}
+
+func TestLedgerItemKeepsDocumentsAndShowsAbsenceAsNull(t *testing.T) {
+	op := &pb.StrandedOp{Key: "k", Value: []byte(awkward)}
+	if got, want := string(appendMessage(nil, op.ProtoReflect())), `{"key":"k","before":null,"value":`+awkward+`,"current":null}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func FuzzString(f *testing.F) {
+	f.Add("\"\\\x00\n\xff é")
+	f.Fuzz(func(t *testing.T, s string) {
+		var back string
+		if text := appendString(nil, s); json.Unmarshal(text, &back) != nil || back != strings.ToValidUTF8(s, "\uFFFD") {
+			t.Errorf("%q became %s", s, text)
+		}
+	})
+}
+
+func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+adminToken)
+	s.http.Handler.ServeHTTP(w, r)
+	return w
+}
+
+func TestRefusalsThatNeedARareState(t *testing.T) {
+	var response *pb.Response
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return response }))
+	for _, c := range []struct {
+		refusal      *pb.Error
+		status       int
+		body, header string
+	}{
+		{pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "x"), 503, `"outcome":"unknown"`, "Content-Type"},
+		{errOverloaded(), 429, `"outcome":"not_applied"`, "Retry-After"},
+		{pb.Errorf(pb.Code_CODE_DISK_FULL, "x"), 507, `"code":"disk_full"`, "Content-Type"},
+		{pb.Errorf(pb.Code_CODE_LOST, "x"), 410, `"code":"lost"`, unconfirmedHeader},
+	} {
+		response = c.refusal.Response()
+		response.Unconfirmed = true
+		w := serveHTTP(s, httptest.NewRequest("DELETE", "/v1/tenants/acme/records/k", nil))
+		if w.Code != c.status || !strings.Contains(w.Body.String(), c.body) || w.Header().Get(c.header) == "" {
+			t.Errorf("%v gave %d %v %s", c.refusal, w.Code, w.Header(), w.Body)
+		}
+	}
+	if len(meanings) != len(pb.Code_name)-1 {
+		t.Error("some code has no status")
+	}
+}
+
+// FuzzHTTP checks that any request is either refused as a problem, or reaches the backend with its
+// documents exactly as they were in the body.
+func FuzzHTTP(f *testing.F) {
+	f.Add("POST", "/v1/tenants/acme/commits", "Homeport-Epoch", "1", []byte(`{"ops":[{"put":"k","value":`+awkward+`},{"delete":"k","if_match":"\"e\""}]}`))
+	f.Add("PUT", "/v1/tenants/acme/records/k", "If-Match", `"e"`, []byte(awkward))
+	f.Add("GET", "/v1/tenants/acme/records?prefix=a&limit=3&wait=1.5s", "Homeport-After", "t", []byte{})
+	f.Add("GET", "/v1/logs/east.3?after=4&cursor=5", "Accept", "*/*", []byte{})
+	f.Add("POST", "/v1/moves", "Content-Encoding", "gzip", []byte(`{"to":"west","tenants":["a","b"]}`))
+	f.Add("POST", "/v1/failovers", "Accept", "", []byte(`{"from":"east","dry_run":true}`))
+	f.Add("PUT", "/v1/credentials/shop", "Accept", "", []byte(`{"role":"tenant","tenant":"acme"}`))
+	var submitted *pb.Request
+	s, _ := start(f, answering(func(r *pb.Request) *pb.Response {
+		submitted = r
+		return pb.Errorf(pb.Code_CODE_FENCED, "on cue").Response()
+	}))
+	f.Fuzz(func(t *testing.T, method, target, name, value string, body []byte) {
+		r, err := http.NewRequest(method, target, bytes.NewReader(body))
+		if err != nil || !strings.HasPrefix(r.URL.EscapedPath(), "/v1/") {
+			return
+		}
+		r.Header.Set(name, value)
+		submitted = nil
+		w := serveHTTP(s, r)
+		var p problem
+		if json.Unmarshal(w.Body.Bytes(), &p) != nil || p.Status != w.Code || (p.Code == "fenced") != (submitted != nil) {
+			t.Errorf("got %d %s after submitting %v", w.Code, w.Body, submitted)
+		}
+		for _, op := range submitted.GetCommit().GetOps() {
+			if !bytes.Contains(body, op.Value) || len(op.Value) > 0 && !json.Valid(op.Value) {
+				t.Errorf("the backend got %q", op.Value)
+			}
+		}
+	})
+}
+
+func BenchmarkHTTPGet(b *testing.B) {
+	document := make([]byte, 1000)
+	s, _ := start(b, answering(func(*pb.Request) *pb.Response { return record(document) }))
+	r := httptest.NewRequest("GET", "/v1/tenants/acme/records/order-1", nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		serveHTTP(s, r)
+	}
+}
