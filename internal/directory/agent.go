@@ -26,7 +26,7 @@ type agent struct {
 	session  uint64 // the ticket of the present one
 	leader   machine.Peer
 	sequence uint64
-	heard    machine.Instant
+	heard    machine.Instant // zero if the session is over
 
 	beating   pacer
 	holdings  *directorypb.Holdings
@@ -44,7 +44,7 @@ type agent struct {
 func (a *agent) informed() bool { return a.session != 0 }
 
 func (a *agent) connected() bool {
-	return a.informed() && a.m.Now().Sub(a.heard) < silence(len(a.known()))
+	return a.heard != 0 && a.m.Now().Sub(a.heard) < silence(len(a.known()))
 }
 
 func (a *agent) tick() {
@@ -72,7 +72,7 @@ func (a *agent) seek(now machine.Instant) {
 		to, _ := a.Resolve(name)
 		a.hello(to)
 	}
-	if now.Sub(max(a.hintedAt, a.convener.began)) > silence(len(known)) {
+	if now.Sub(max(a.hintedAt, a.started)) > silence(len(known)) {
 		a.hello(a.peer(known[a.m.Random()%uint64(len(known))].Peer))
 		a.hello(a.peer(a.founders.Members[a.m.Random()%uint64(len(a.founders.Members))].Peer))
 	}
@@ -84,6 +84,9 @@ func (a *agent) hello(to machine.Peer) {
 }
 
 func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
+	if from.Peer == a.leader && h.Leader != from.Address {
+		a.heard = 0 // The steward has resigned or restarted.
+	}
 	switch {
 	case h.Leader == from.Address:
 		a.hello(from.Peer)

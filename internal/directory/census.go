@@ -72,6 +72,7 @@ func (st *steward) takeCensus() (change *chart, counting bool) {
 			"silent", len(silent), "such_as", silent[0])
 	}
 	switch {
+	case !st.heardAll():
 	case len(c.Groups) > 0:
 		return nil, len(silent) > 0 && now.Sub(st.began) < patience
 	case len(silent) == 0:

@@ -15,7 +15,6 @@ import (
 // that lives on elsewhere, so the convener first asks the region.
 type convener struct {
 	*Service
-	began     machine.Instant
 	answered  map[string]bool // knows of no leader
 	asking    pacer
 	learning  pacer
@@ -29,7 +28,7 @@ func (c *convener) tick() {
 		return
 	}
 	now, known, seats := c.m.Now(), c.known(), c.seats()
-	remind := now.Sub(c.began) > 5*time.Second && c.reminding.due(now, 10*time.Second)
+	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)
 	if remind {
 		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
 	}
@@ -47,8 +46,7 @@ func (c *convener) tick() {
 	if len(c.near.chart.Members) == 0 {
 		tolerated = 0
 	}
-	// Nodes that were added after the founders cannot be asked. Given time, they call by themselves.
-	if len(silent) <= tolerated && now.Sub(c.began) > silence(len(known)) {
+	if len(silent) <= tolerated && c.heardAll() {
 		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
 		c.host.Place(replica.DirectoryGroup, seats)
 		return

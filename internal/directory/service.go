@@ -53,6 +53,7 @@ type Service struct {
 	name     string
 	founders *chart // only members
 	host     *replica.Host
+	started  machine.Instant
 	watchers []func()
 
 	near, far feed
@@ -99,7 +100,7 @@ func (s *Service) Start(host *replica.Host) {
 	s.host = host
 	s.m.Handle(machine.TopicDirectory, s.receive)
 	s.m.Handle(machine.TopicAtlas, s.receiveFar)
-	s.convener.began = s.m.Now()
+	s.started = s.m.Now()
 	s.m.Soon(s.tick)
 	machine.Every(s.m, tick, s.tick)
 }
@@ -280,6 +281,10 @@ func (s *Service) known() []*member {
 	}
 	return s.founders.Members
 }
+
+// heardAll reports whether the process has run for long enough that any live node which counts on it
+// has called. That is the only way to learn of nodes that were added after its disk was last written.
+func (s *Service) heardAll() bool { return s.m.Now().Sub(s.started) > silence(len(s.known())) }
 
 // seats returns the nodes that hold the directory by the last chart, or else the first founders.
 func (s *Service) seats() []string {

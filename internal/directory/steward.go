@@ -3,7 +3,6 @@ package directory
 import (
 	"slices"
 
-	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -148,37 +147,4 @@ func (st *steward) likelyHolders(g *group) []string {
 		return withFirst(names, names[at])
 	}
 	return names
-}
-
-// sighting is the best evidence of where a group is: the report of its leader, or else of the copy
-// that has seen the latest term.
-type sighting struct {
-	node   string
-	copy   *directorypb.Copy // nil if nobody reports one that is not empty
-	copies int               // that are not empty
-}
-
-func (st *steward) sighting(group uint32) sighting {
-	if st.sightings == nil {
-		st.sightings = map[uint32]sighting{}
-		st.eachContact(st.sight)
-	}
-	return st.sightings[group]
-}
-
-func (st *steward) sight(c *contact) {
-	if c.down {
-		return
-	}
-	for _, found := range c.holdings.GetCopies() {
-		if len(found.Voters) == 0 {
-			continue
-		}
-		s := st.sightings[found.Group]
-		s.copies++
-		if s.copy == nil || found.Leading && !s.copy.Leading || found.Leading == s.copy.Leading && found.RaftTerm > s.copy.RaftTerm {
-			s.node, s.copy = c.name, found
-		}
-		st.sightings[found.Group] = s
-	}
 }
