@@ -57,8 +57,8 @@ func (g *Group) endLeadership() {
 
 // stepDown uses Raft's own check of its quorum: the first forgets who was heard from, and the
 // second finds nobody.
-func (g *Group) stepDown() {
-	g.logger().Info("stepping down: the other voters are out of reach")
+func (g *Group) stepDown(why string) {
+	g.logger().Info("stepping down", "because", why)
 	for range 2 {
 		g.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
@@ -161,8 +161,12 @@ func (g *Group) resetProgress(node string) {
 
 // tendLeadership reports whether anything is left to do.
 func (g *Group) tendLeadership() bool {
-	if !g.quorumUp() {
-		g.stepDown()
+	switch {
+	case !g.quorumUp():
+		g.stepDown("the other voters are out of reach")
+		return true
+	case g.relic():
+		g.stepDown("the group has moved away from all these voters")
 		return true
 	}
 	l := g.lead

@@ -87,6 +87,13 @@ func (g *Group) asPlaced() bool {
 	return len(r.Learners) == 0 && len(r.Voters) == len(g.placement) && len(without(r.Voters, g.placement...)) == 0
 }
 
+// relic reports whether no voter is in the placement. Placements change a node at a time, so this is
+// a group that old disks have revived. If it led, it would send itself over the real one.
+func (g *Group) relic() bool {
+	voters := g.roster().GetVoters()
+	return g.placement != nil && len(without(voters, g.placement...)) == len(voters)
+}
+
 // reconcile takes the leader's roster one step toward the placement, and reports whether they differ.
 func (g *Group) reconcile() bool {
 	if g.placement == nil || g.asPlaced() {
