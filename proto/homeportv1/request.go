@@ -1,5 +1,7 @@
 package homeportv1
 
+import "cmp"
+
 // Tenant returns the tenant that a request names, or "" if it names none.
 func (r *Request) Tenant() string {
 	switch body := r.Body.(type) {
@@ -29,4 +31,9 @@ func (r *Request) Writes() bool {
 		return !body.Failover.GetDryRun()
 	}
 	return false
+}
+
+// Token returns the token that a read is to be served at or after, if any.
+func (r *Request) Token() string {
+	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
 }
