@@ -1,0 +1,79 @@
+package ownership
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// NewAccount returns the account of a shard that has formed from nothing.
+func NewAccount(region pb.Region) *Account {
+	return &Account{Region: region, Term: uint64(FirstTerm), Waiting: true, Hollow: true, Outbox: &Log{}, Inbox: &Log{}}
+}
+
+// Log returns the outbox or the inbox, by the region that writes it.
+func (a *Account) Log(origin pb.Region) *Log {
+	if origin == a.Region {
+		return a.Outbox
+	}
+	return a.Inbox
+}
+
+// Position returns the full name of an entry that the shard has.
+func (a *Account) Position(origin pb.Region, offset uint64) Position {
+	span := a.Log(origin).SpanAt(offset)
+	return Position{Origin: origin, Incarnation: span.Incarnation, Offset: offset, Term: Term(span.Term)}
+}
+
+// Readable reports whether the shard may show its records, and exchange entries with its twin.
+func (a *Account) Readable() bool { return a.Phase == Phase_PHASE_SOUND && !a.Waiting }
+
+// Writable reports whether it may add to its outbox. A deposed shard may not until its inbox has
+// brought it the takeover, since until then its records say that it still owns tenants.
+func (a *Account) Writable() bool { return a.Readable() && !a.Halted && !a.CatchingUp() }
+
+// CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself.
+func (a *Account) CatchingUp() bool { return Term(a.Term).Ruler() != a.Region && !a.heardThisTerm() }
+
+// CutOpen reports whether the shard has taken over and has not yet been sent all that was stranded.
+func (a *Account) CutOpen() bool { return Term(a.Term).Ruler() == a.Region && !a.heardThisTerm() }
+
+// Each side opens a term with one entry: the ruler with its takeover, the deposed with its rejoin.
+func (a *Account) heardThisTerm() bool { return a.Inbox.Head().Term >= a.Term }
+
+// Fate is what became of the write that a token names.
+type Fate int
+
+// The fates.
+const (
+	Served Fate = iota
+	NotYet
+	Stranded
+	Lost
+)
+
+// Fate judges a token's position. It may be called on a copy that lags: every answer but NotYet
+// rests on something that later entries do not take back.
+func (a *Account) Fate(p Position) Fate {
+	log := a.Log(p.Origin)
+	switch {
+	case log.StrandingOf(p.Incarnation, p.Offset) != nil:
+		return Stranded
+	case log.Has(p.Incarnation, p.Offset):
+		return Served
+	case p.Offset <= log.End:
+		return Lost // another entry has its offset
+	case p.Incarnation != log.Head().Incarnation && log.hadIncarnation(p.Incarnation):
+		return Lost // its incarnation ended short of it
+	case p.Term < Term(log.Head().Term):
+		return Lost // so did its term
+	case p.Origin != a.Region && a.CutOpen() && p.Term < Term(a.Term):
+		return Stranded // past the cut, though the ledger does not have it yet
+	default:
+		return NotYet
+	}
+}
+
+func (l *Log) hadIncarnation(incarnation uint64) bool {
+	return slices.ContainsFunc(l.Spans, func(s *Span) bool { return s.Incarnation == incarnation })
+}

@@ -1,0 +1,32 @@
+// Package ownership holds the rules that decide who may write a tenant and what became of a write.
+// It has no disk, socket or clock.
+//
+// An epoch belongs to a tenant and counts its owners. A term belongs to a shard and counts
+// takeovers. A position names one entry of one log for ever, and a token is a position that a client
+// holds. An Account is all that one region's shard needs to know of the other's, and Meet is the one
+// place where two accounts are compared.
+package ownership
+
+import pb "tidewell.dev/homeport/proto/homeportv1"
+
+// NextEpoch returns the first epoch after the given one that belongs to owner. East has the odd
+// epochs and West the even ones, so that even rival takeovers never give one epoch two writers.
+func NextEpoch(after uint64, owner pb.Region) uint64 {
+	if next := after + 1; (next%2 == 1) == (owner == pb.East) {
+		return next
+	}
+	return after + 2
+}
+
+// Order tells a shard to hand tenants over in a planned move.
+type Order struct {
+	// ID makes it safe to repeat: a shard carries out an order once.
+	ID uint64
+	To pb.Region
+	// Tenants move, and To becomes their home.
+	Tenants []string
+	// Failback moves instead every tenant that is owned here and whose home is To.
+	Failback bool
+	// DryRun counts and checks, and changes nothing.
+	DryRun bool
+}

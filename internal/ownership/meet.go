@@ -1,0 +1,97 @@
+package ownership
+
+import pb "tidewell.dev/homeport/proto/homeportv1"
+
+// Verdict is what a shard must do on hearing its twin's account.
+type Verdict int
+
+// The verdicts.
+const (
+	// CarryOn changes nothing.
+	CarryOn Verdict = iota
+	// Confirm ends the wait after a restart.
+	Confirm
+	// Rejoin adopts the twin's term and undoes the outbox back to the cut.
+	Rejoin
+	// Reseed adopts the twin's term and has everything replaced by the twin's snapshot.
+	Reseed
+	// Surrender stops serving, and asks the twin to take this one shard over.
+	Surrender
+	// TakeOver answers a surrender. It need not wait out a lease: the twin has fenced itself.
+	TakeOver
+)
+
+// Meet judges a twin's account, b. It is fresh if the twin gave it knowing this shard's incarnation.
+//
+// An account may arrive very late, so a shard only ever judges itself, and only by what stays true:
+// if the twin once held an entry of this log that is not here now, this shard has lost it.
+func (a *Account) Meet(b *Account, fresh bool) Verdict {
+	switch {
+	case b.Phase == Phase_PHASE_SURRENDERED:
+		return a.meetSurrender(b)
+	case b.Term >= a.Term && b.CutOpen():
+		if v := a.meetRuler(b); v != CarryOn || a.reseeding() {
+			return v
+		}
+	case a.Phase == Phase_PHASE_SURRENDERED:
+		return a.surrenderTo(b)
+	case b.Term > a.Term:
+		// The twin has seen this region rejoin that term, or make it. This disk is from before.
+		return Surrender
+	case b.Term == a.Term && (a.reseeding() || !b.reseeding() && a.lacks(b)):
+		return Surrender
+	}
+	if a.Waiting && fresh && !a.reseeding() {
+		return Confirm
+	}
+	return CarryOn
+}
+
+// meetRuler judges a twin that has taken over and awaits this shard's rejoin.
+func (a *Account) meetRuler(b *Account) Verdict {
+	intact := (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_UNDOING) && !a.Halted && !a.lacks(b) && !b.Inbox.salvaged()
+	switch {
+	case b.Term > a.Term && intact && !a.Hollow && b.Outbox.Extends(a.Inbox) && b.Cut >= a.UndoFloor:
+		return Rejoin
+	case b.Term == a.Term && (a.reseeding() || intact && a.Cut == b.Cut):
+		return CarryOn
+	default:
+		return Reseed
+	}
+}
+
+func (a *Account) meetSurrender(b *Account) Verdict {
+	switch {
+	case a.Phase == Phase_PHASE_UNDOING:
+		return CarryOn // until the records are sound again
+	case a.Hollow || a.Phase == Phase_PHASE_SURRENDERED && !a.outranks(b):
+		return a.surrenderTo(b)
+	case b.SurrenderedTo == a.Term:
+		return TakeOver
+	default:
+		return CarryOn // a surrender that was already answered
+	}
+}
+
+func (a *Account) surrenderTo(b *Account) Verdict {
+	if a.Phase == Phase_PHASE_SURRENDERED && a.SurrenderedTo == b.Term {
+		return CarryOn
+	}
+	return Surrender
+}
+
+// lacks reports whether the logs cannot bring this shard level with its twin: it has forgotten
+// entries of its own that the twin has, or needs entries that the twin has trimmed.
+func (a *Account) lacks(b *Account) bool {
+	return !a.Outbox.Extends(b.Inbox) || a.Inbox.End < b.Outbox.Trimmed
+}
+
+// outranks picks which of two shards that have both surrendered is kept: the one that has more.
+func (a *Account) outranks(b *Account) bool {
+	mine, theirs := a.Outbox.End+a.Inbox.End, b.Outbox.End+b.Inbox.End
+	return b.Hollow || mine > theirs || mine == theirs && a.Region == pb.East
+}
+
+func (a *Account) reseeding() bool {
+	return a.Phase == Phase_PHASE_SALVAGING || a.Phase == Phase_PHASE_SEEDING
+}

@@ -1,0 +1,58 @@
+package ownership
+
+import (
+	"fmt"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Term orders all takeovers of one shard, so that of two rivals both regions pick the same winner.
+// From the highest bits down it holds the directory's term number, whether East made that takeover
+// (East wins a tie), how many takeovers of this shard alone have followed, and who made the last.
+type Term uint64
+
+const (
+	numberShift      = 24
+	eastWon     Term = 1 << 23
+	round       Term = 1 << 1
+	eastRules   Term = 1
+	// FirstTerm is that of a shard that was never taken over.
+	FirstTerm Term = 1 << numberShift
+)
+
+// TermOf returns the term that a region's takeover gives every shard.
+func TermOf(number uint64, ruler pb.Region) Term {
+	t := Term(number << numberShift)
+	if ruler == pb.East {
+		t |= eastWon | eastRules
+	}
+	return t
+}
+
+// NextRound returns the term of a takeover of one shard alone.
+func (t Term) NextRound(ruler pb.Region) Term {
+	t = t&^eastRules + round
+	if ruler == pb.East {
+		t |= eastRules
+	}
+	return t
+}
+
+// Number returns the directory's term, which is the one that people see.
+func (t Term) Number() uint64 { return uint64(t >> numberShift) }
+
+// Ruler returns the region whose takeover began the term. The first has none.
+func (t Term) Ruler() pb.Region {
+	switch {
+	case t <= FirstTerm:
+		return pb.Region_REGION_UNSPECIFIED
+	case t&eastRules != 0:
+		return pb.East
+	default:
+		return pb.West
+	}
+}
+
+func (t Term) String() string {
+	return fmt.Sprintf("%d.%d%s", t.Number(), t%eastWon/round, t.Ruler().Name())
+}
