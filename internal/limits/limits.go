@@ -9,7 +9,8 @@ const (
 	IdempotencyKeyBytes = 256
 	RecordBytes         = 1 << 20
 	CommitOps           = 1000
-	CommitBytes         = 4 << 20 // of all a commit's documents
+	CommitBytes         = 4 << 20  // of all a commit's documents
+	OverwrittenBytes    = 24 << 20 // of the records that one commit replaces, which its undo must hold
 	MoveTenants         = 100_000
 	OpaqueBytes         = 1024 // of a token, an ETag, a cursor or an id
 )

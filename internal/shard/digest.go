@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// sum is a hash of a set of keys and values, whatever their order.
+type sum struct{ hi, lo uint64 }
+
+func (s *sum) add(key, value []byte) {
+	h := xxh3.Hash128Seed(value, xxh3.Hash(key))
+	s.hi, s.lo = s.hi+h.Hi, s.lo+h.Lo
+}
+
+func (s sum) String() string { return fmt.Sprintf("%016x%016x", s.hi, s.lo) }
+
+// CombineDigests returns the digest of a region from those of its shards, in order.
+func CombineDigests(shards []*pb.DigestResponse) *pb.DigestResponse {
+	var all sum
+	region := &pb.DigestResponse{}
+	for i, s := range shards {
+		all.add(fmt.Append(nil, i), []byte(s.GetDigest()))
+		region.Tenants += s.GetTenants()
+		region.Records += s.GetRecords()
+	}
+	region.Digest = all.String()
+	return region
+}
+
+type tenantDigest struct {
+	row             *row
+	count           uint64
+	records, ledger sum
+}
+
+// digest scans what is stored, and trusts nothing that is kept in memory.
+func (r *reading) digest(byTenant bool) *pb.Response {
+	r.doubt()
+	tenants := r.scanTenants()
+	var all sum
+	digest := &pb.DigestResponse{}
+	for _, name := range slices.Sorted(maps.Keys(tenants)) {
+		t := tenants[name]
+		all.add([]byte(name), fmt.Append(t.row.appendTo(nil), t.records, t.ledger))
+		if name == unborn {
+			continue
+		}
+		if digest.Records += t.count; t.row.exists() {
+			digest.Tenants++
+		}
+		if byTenant {
+			digest.ByTenant = append(digest.ByTenant, &pb.TenantDigest{
+				Tenant: t.row.describe(name), Records: t.count, RecordsDigest: t.records.String(), LedgerDigest: t.ledger.String(),
+			})
+		}
+	}
+	digest.Digest = all.String()
+	return &pb.Response{Body: &pb.Response_Digest{Digest: digest}}
+}
+
+func (r *reading) scanTenants() map[string]*tenantDigest {
+	tenants := map[string]*tenantDigest{}
+	r.iterate(r.keys, past(r.keys), func(it *pebble.Iterator) { // one iterator, so one moment
+		visit := func(in table, add func(t *tenantDigest, key, value []byte)) {
+			start, end := r.table(in)
+			it.SetBounds(start, end)
+			r.walkFrom(it, start, func(key, value []byte) bool {
+				name, _, _ := bytes.Cut(r.rest(key), []byte{0})
+				if tenants[string(name)] == nil {
+					tenants[string(name)] = &tenantDigest{row: absent}
+				}
+				add(tenants[string(name)], r.rest(key), value)
+				return r.shard.ahead.Load().era == r.view.era
+			})
+		}
+		visit(tableTenants, func(t *tenantDigest, _, value []byte) { t.row = parseRow(value) })
+		visit(tableRecords, func(t *tenantDigest, key, value []byte) {
+			t.count++
+			t.records.add(key, value)
+		})
+		visit(tableLedger, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+	})
+	// The unborn's row is stored only once it has been handed over.
+	if tenants[unborn] == nil {
+		tenants[unborn] = &tenantDigest{row: firstUnborn(r.shard.ID)}
+	}
+	return tenants
+}

@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/ownership"
+	"tidewell.dev/homeport/internal/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A re-seed is a rejoin for a shard that cannot undo its way back. It first salvages: every entry
+// that it holds and the ruler lacks goes to the ruler's ledger. Only then is it wiped and given the
+// ruler's snapshot, which by then has those entries in it.
+
+const pieceBytes = 256 << 10
+
+func (c *change) beginReseed(ruler *ownership.Account) {
+	a := c.account
+	common := a.Outbox.Common(ruler.Inbox)
+	forgot := a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed
+	if forgot && c.state.NextPiece == 0 { // unless it is an earlier snapshot that wiped it
+		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
+	}
+	// Hollow from here on: the ruler is about to count this shard's last writes as stranded.
+	a.Term, a.Cut, a.Phase, a.Hollow = ruler.Term, ruler.Cut, ownership.Phase_PHASE_SALVAGING, true
+	c.state.Common = max(common, a.Outbox.Trimmed)
+}
+
+// ReadSalvage returns entries of the outbox from an offset on, as the ruler needs them. It blocks,
+// and is safe from any goroutine.
+func (s *Shard) ReadSalvage(first uint64) (*shardpb.Salvage, bool) {
+	salvage := &shardpb.Salvage{First: first}
+	return salvage, s.look(func(r *reading) {
+		salvage.Term = r.view.Term
+		for i, raw := range r.entries(s.region, first, r.view.Outbox.End, undoStepEntries, pieceBytes) {
+			e, p := &shardpb.Entry{}, r.view.Position(s.region, first+uint64(i))
+			r.check(e.UnmarshalVTUnsafe(raw))
+			if undo := (&shardpb.Undo{}); e.Undo == nil && r.load(r.undo(p.Offset), undo) {
+				e.Undo = undo
+			}
+			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
+			if salvage.Entries = append(salvage.Entries, e); salvage.SizeVT() > pieceBytes {
+				return
+			}
+		}
+	})
+}
+
+// salvage files the deposed shard's entries, each once however often it is sent.
+func (c *change) salvage(s *shardpb.Salvage) Result {
+	a := c.account
+	if s.Term != a.Term || !a.CutOpen() || !a.Writable() {
+		return refusedBatch("no re-seed is under way in that term")
+	}
+	var filed filing
+	for i, e := range s.Entries {
+		p := ownership.Position{Origin: c.here.Other(), Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
+		if a.Inbox.StrandingOf(p.Incarnation, p.Offset) == nil && !a.Inbox.Has(p.Incarnation, p.Offset) {
+			c.fileReceived(&filed, p, ownership.Term(a.Term), e)
+		}
+	}
+	c.settle(&filed)
+	return Result{}
+}
+
+// Snapshot is a shard at one moment, read in pieces for the other region.
+type Snapshot struct {
+	ID    uint64
+	shard *Shard
+
+	mu    sync.Mutex
+	store *pebble.Snapshot // nil once closed
+	state *shardpb.State
+	piece uint64
+	next  []byte
+}
+
+// Snapshot takes one. It must be closed before the shard is.
+func (s *Shard) Snapshot() *Snapshot {
+	return &Snapshot{ID: s.m.Random() | 1, shard: s, store: s.group.Store().NewSnapshot(), state: s.state.CloneVT(), next: s.keys}
+}
+
+// Next returns the next piece, or false if it cannot be read. It blocks, and is safe from any goroutine.
+func (n *Snapshot) Next() (*shardpb.Seed, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.store == nil {
+		return nil, false
+	}
+	seed := &shardpb.Seed{Term: n.state.Account.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
+	n.piece++
+	return seed, n.shard.look(func(r *reading) {
+		size := 0
+		r.from = n.store
+		r.scan(n.next, past(r.keys), func(key, value []byte) bool {
+			if size >= pieceBytes {
+				n.next, seed.State = bytes.Clone(key), nil
+				return false
+			}
+			if t := table(key[len(r.keys)]); t != tableState && t != tableUndo {
+				seed.Keys, seed.Values = append(seed.Keys, bytes.Clone(key[len(r.keys):])), append(seed.Values, bytes.Clone(value))
+				size += len(key) + len(value)
+			}
+			return true
+		})
+	})
+}
+
+// Close releases the snapshot.
+func (n *Snapshot) Close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_ = n.store.Close() // it cannot fail
+	n.store = nil
+}
+
+// seed applies a piece of the ruler's snapshot. The first wipes the shard, so a snapshot that breaks
+// off is simply followed by another.
+func (c *change) seed(s *shardpb.Seed) Result {
+	a, state := c.account, c.state
+	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || len(s.Keys) != len(s.Values) ||
+		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
+		return refusedBatch("it is not the next piece of the snapshot")
+	}
+	c.restated = true
+	if s.Piece == 0 {
+		c.deleteRange(c.keys, past(c.keys))
+		a.Phase, a.Outbox, a.Inbox, a.UndoFloor = ownership.Phase_PHASE_SEEDING, &ownership.Log{}, &ownership.Log{}, 0
+		state.Snapshot, state.Common, state.StrandedOpen = s.Snapshot, 0, 0
+		c.reloadTenants()
+	}
+	state.NextPiece = s.Piece + 1
+	for i, key := range s.Keys {
+		c.set(slices.Concat(c.keys, key), s.Values[i])
+	}
+	if s.State != nil {
+		c.adopt(s.State.CloneVT())
+	}
+	return Result{}
+}
+
+// adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
+// incarnation because it may have been longer before.
+func (c *change) adopt(ruler *shardpb.State) {
+	a, state := c.account, c.state
+	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
+	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
+	c.confirm()
+	state.StrandedOpen, state.Takeovers, state.ReceiptGeneration = ruler.StrandedOpen, ruler.Takeovers, ruler.ReceiptGeneration
+	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm, state.NextPiece = state.AgeMs, nil, nil, "", 0
+	c.reloadTenants()
+	loss := state.Loss
+	if state.Loss = nil; loss != nil {
+		var last shardpb.Entry // which may have been trimmed; then the window has no known start
+		c.load(c.entry(c.here, a.Outbox.End), &last)
+		loss.FromUnixMs, loss.ToUnixMs = last.UnixMs, c.takeover(a.Term).GetUnixMs()
+	}
+	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
+}
+
+func (c *change) reloadTenants() {
+	c.drafts = nil
+	c.tenants.reload(&c.source, c.shard.ID, c.here)
+}
+
+func (c *change) takeover(term uint64) *takeoverRecord {
+	if i := slices.IndexFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == term }); i >= 0 {
+		return c.state.Takeovers[i]
+	}
+	return nil
+}
+
+func (c *change) recordLoss(rejoin *shardpb.Entry) {
+	if t := c.takeover(rejoin.Term); t != nil && rejoin.Loss != nil {
+		t.Loss, c.restated = &pb.LossWindow{}, true
+		c.check(t.Loss.UnmarshalVT(encode(rejoin.Loss)))
+	}
+}

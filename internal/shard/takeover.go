@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/ownership"
+	"tidewell.dev/homeport/internal/replica"
+	"tidewell.dev/homeport/internal/shard/shardpb"
+)
+
+type takeoverRecord = shardpb.TakeoverRecord
+
+// ReasonReseed is the reason of a takeover of one shard that found it had lost data.
+const ReasonReseed = "reseed"
+
+// restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
+func (c *change) restart(r replica.Restart) {
+	c.account.Incarnation = r.Nonce
+	c.account.Waiting = c.account.Waiting || r.Whole
+	c.restated = true
+}
+
+// announceRestart ends the old incarnation in the log, so that both regions can tell its lost tokens.
+func (c *change) announceRestart() {
+	if c.account.Writable() && c.spanEnded() {
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})
+	}
+}
+
+func (c *change) vouch(v *shardpb.Vouch) {
+	if a := c.account; v.Incarnation == a.Incarnation && a.Phase <= ownership.Phase_PHASE_UNDOING {
+		c.confirm()
+	}
+}
+
+func (c *change) confirm() {
+	c.account.Waiting, c.account.Hollow, c.restated = false, false, true
+}
+
+// meet acts on the twin's account. The leader proposed it because it called for something, but it is
+// judged again here, against the state as it now is.
+func (c *change) meet(m *shardpb.Meet) {
+	a, twin := c.account, m.Twin
+	switch a.Meet(twin, m.Echo == a.Incarnation) {
+	case ownership.CarryOn:
+		return
+	case ownership.Confirm:
+		c.confirm()
+	case ownership.Rejoin:
+		a.Term, a.Cut, a.Phase = twin.Term, twin.Cut, ownership.Phase_PHASE_UNDOING
+		a.Outbox.StrandPast(twin.Cut, ownership.Term(twin.Term))
+	case ownership.Reseed:
+		c.beginReseed(twin)
+	case ownership.Surrender:
+		a.Hollow = a.Hollow || a.Phase == ownership.Phase_PHASE_UNDOING
+		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
+	case ownership.TakeOver:
+		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), ReasonReseed)
+	}
+	c.restated = true
+}
+
+// takeOverRegion is this shard's part of the directory's decision.
+func (c *change) takeOverRegion(t *shardpb.Takeover) {
+	if a := c.account; t.Term > a.Term && !a.Hollow && a.Phase != ownership.Phase_PHASE_UNDOING {
+		c.takeOver(ownership.Term(t.Term), t.Reason)
+	}
+}
+
+// takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
+// at this moment; the new term closes the inbox until the other region has marked what lies past it.
+func (c *change) takeOver(term ownership.Term, reason string) {
+	a := c.account
+	// A shard that was itself deposed cannot know what the other region did with its tenants
+	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || term.Number() > ownership.Term(a.Term).Number()+1
+	if !a.CutOpen() {
+		a.Cut = a.Inbox.End
+	}
+	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
+	c.state.Alarm, c.state.Loss = "", nil
+	c.confirm()
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut}
+	for _, name := range c.tenants.names() {
+		if t := c.tenants.current(name); t.owner != c.here || wasDeposed {
+			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch, c.here)))
+		}
+	}
+	c.append(e)
+}
+
+func (c *change) forgetTakeover(term uint64) {
+	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == term })
+	c.restated = true
+}
