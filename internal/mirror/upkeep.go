@@ -1,0 +1,86 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/lease"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/ownership"
+	"tidewell.dev/homeport/internal/shard"
+	"tidewell.dev/homeport/internal/shard/shardpb"
+)
+
+const (
+	tickPeriod = 10 * time.Second
+	// aloneAfter is how long a restarted shard listens for its twin before it may go on without it.
+	aloneAfter = time.Second
+)
+
+// upkeep is what a shard's leader proposes without being asked. One such proposal is out at a time.
+type upkeep struct {
+	tending bool
+	ticked  machine.Instant
+}
+
+func (s *stream) tend(standing lease.Standing) {
+	if s.tending || s.ended {
+		return
+	}
+	a := s.shard.Account()
+	ruling := standing.Ripe && standing.Ruler == a.Region
+	term := ownership.TermOf(standing.Term, a.Region)
+	// With the twin gone, an operator's word or the region's own takeover stands in for the twin's.
+	// Only the operator's will do for a shard that has nothing.
+	alone := !standing.LinkUp && !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter &&
+		(standing.Vouched || ruling && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	switch {
+	case a.Phase == ownership.Phase_PHASE_UNDOING:
+		s.undo()
+	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
+	case ruling && uint64(term) > a.Term && (a.Readable() || alone && !a.Hollow):
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
+	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
+		s.tick()
+	}
+}
+
+func (s *stream) propose(c *shardpb.Command) {
+	s.tending = true
+	s.shard.Propose(c, func(shard.Result) { s.tending = false })
+}
+
+// undo proposes one step after another. A deposed region has no clients' writes to yield to.
+func (s *stream) undo() {
+	s.tending = true
+	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}}, func(r shard.Result) {
+		if s.tending = false; r.Response == nil {
+			s.tend(s.mirror.lease.Standing())
+		}
+	})
+}
+
+func (s *stream) tick() {
+	now, a := s.m.Now(), s.shard.Account()
+	tick := &shardpb.Tick{
+		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
+		Delivered: s.delivered,
+	}
+	s.ticked = now
+	if lag := s.lag.at(now); lag > lostAfter {
+		tick.LagMs = uint64(lag.Milliseconds())
+	}
+	command := &shardpb.Command{Body: &shardpb.Command_Tick{Tick: tick}}
+	switch {
+	case a.CutOpen() && !s.heardWithin(lostAfter):
+		share := s.mirror.config.BudgetBytes / uint64(max(s.mirror.copies, 1))
+		s.tending = true
+		s.m.Go(func() { tick.Abandon = s.shard.OutboxBytes() > share }, func() {
+			if !s.ended {
+				s.propose(command)
+			}
+		})
+	case s.shard.Retains() || tick.LagMs != s.shard.State().LagMs:
+		s.propose(command)
+	}
+}
