@@ -21,7 +21,7 @@ type Standing struct {
 	// Vouched says that an operator has told this region to go on without the other's
 	// confirmation. It lasts until the other region is heard again or the directory restarts.
 	Vouched bool
-	// LinkUp says that the other region was heard in the last 1.5 seconds.
+	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
 	// Witness is "up", "down" or "none".
 	Witness string

@@ -1,0 +1,114 @@
+package lease
+
+import (
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// waitingVouches bounds the callers that wait for one vouch to commit.
+const waitingVouches = 16
+
+// requests holds the callers that wait for the keeper's wishes to come true.
+type requests struct {
+	ordered func(*pb.Error)
+	vouches []func(*pb.Error)
+}
+
+// TakeOver orders a takeover, at the directory's leader. It needs the witness's vote, unless the
+// operator confirms that the other region is down. done runs once the region rules, or with the refusal.
+func (s *Service) TakeOver(reason string, confirmDown bool, done func(*pb.Error)) {
+	l := s.leadership()
+	switch {
+	case l == nil:
+		done(notLeading())
+	case l.keeper.waiting():
+		done(pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted as a whole and nobody has confirmed that its disks are current; "+
+			"vouch for the region first", l.keeper.region.Name()))
+	case l.ordered != nil:
+		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
+	default:
+		l.ordered = done
+		l.keeper.order = &order{reason: reason, confirmDown: confirmDown, given: s.m.Now()}
+		l.beat()
+	}
+}
+
+// Vouch tells the region to go on without the other's confirmation, at the directory's leader.
+func (s *Service) Vouch(done func(*pb.Error)) {
+	l := s.leadership()
+	switch {
+	case l == nil:
+		done(notLeading())
+	case len(l.vouches) >= waitingVouches:
+		done(pb.Errorf(pb.Code_CODE_OVERLOADED, "a vouch is already being recorded; try again in a moment"))
+	default:
+		l.vouches, l.keeper.vouch = append(l.vouches, done), true
+		l.advance()
+	}
+}
+
+// Reinstate says that every shard has settled under the term. If this region still rules in that
+// term, the other may have leases again. It does nothing except at the directory's leader.
+func (s *Service) Reinstate(term uint64) {
+	if l := s.leadership(); l != nil {
+		l.keeper.settled = term
+		l.advance()
+	}
+}
+
+// ShardsAt reports the highest term among the shards, which a takeover must exceed. It does nothing
+// except at the directory's leader.
+func (s *Service) ShardsAt(term uint64) {
+	if l := s.leadership(); l != nil {
+		l.keeper.shardsTerm = max(l.keeper.shardsTerm, term)
+	}
+}
+
+// answerOrder ends the operator's order if its fate is known. It refuses only while no swap is in
+// flight, so that a refusal means that nothing changed.
+func (l *leadership) answerOrder() {
+	k := l.keeper
+	switch {
+	case k.order == nil:
+	case k.current() && k.rules():
+		l.endOrder(nil)
+	case l.swapping || k.order.confirmDown:
+	case k.config.Witness == "":
+		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
+	case l.s.m.Now().Sub(k.order.given) >= voteWait:
+		l.endOrder(needsConfirmDown(k.region, "the witness did not give its vote"))
+	}
+}
+
+func (l *leadership) endOrder(err *pb.Error) {
+	done := l.ordered
+	l.ordered, l.keeper.order = nil, nil
+	done(err)
+}
+
+func (l *leadership) answerVouches(err *pb.Error) {
+	waiting := l.vouches
+	l.vouches = nil
+	for _, done := range waiting {
+		done(err)
+	}
+}
+
+// abandon answers those who still wait when the leadership ends.
+func (l *leadership) abandon() {
+	lost := func() *pb.Error {
+		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory changed leader meanwhile; send the request again")
+	}
+	if l.ordered != nil {
+		l.endOrder(lost())
+	}
+	l.answerVouches(lost())
+}
+
+func notLeading() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory is choosing a leader; try again in a moment")
+}
+
+func needsConfirmDown(survivor pb.Region, why string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "%s, so nothing can stop %s from writing; make sure that it is down, "+
+		"then repeat with confirm_down", why, survivor.Other().Name())
+}
