@@ -1,10 +1,41 @@
-.PHONY: build generate model
+.PHONY: build generate test unit processes lint generated alerts model
+
+# The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
+CORES := $(shell getconf _NPROCESSORS_ONLN)
+PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 build:
 	go build -o bin/homeport ./cmd/homeport
 
 generate:
 	go tool -modfile=tools/go.mod buf generate
+
+# Needs Go, and a C compiler for the race detector.
+test: generated lint unit processes
+
+unit:
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v /test/)
+
+# Tests on clusters of real processes. They queue for cores among themselves: see test/harness.
+processes:
+	go test -race -timeout 120m ./test/...
+
+lint:
+	go tool -modfile=tools/lint/go.mod golangci-lint run
+	GOOS=darwin go vet ./cmd/...
+
+# Fails if `make generate` would change a file.
+generated:
+	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
+	go tool -modfile=tools/go.mod buf generate --output "$$fresh" && \
+	for file in $$( (cd "$$fresh" && find . -type f; git -C "$(CURDIR)" ls-files '*.pb.go') ); do \
+		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make generate"; exit 1; }; \
+	done
+
+# Needs promtool, which comes with Prometheus.
+alerts:
+	promtool check rules deploy/prometheus/alerts.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
 
 # Checks the protocol's models, and that each breaks without any one of its rules. Needs spin and gcc.
 model:

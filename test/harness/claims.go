@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -69,14 +70,18 @@ func unused(base int) bool {
 	return true
 }
 
-// turns has the tests that hold one, so that a test with two clusters does not wait for itself.
+// turns has the names of the tests that hold one, so that none waits for itself or for its parent.
 var turns sync.Map
 
 func takeTurn(t testing.TB) {
 	const coresEach = 3
-	if _, held := turns.LoadOrStore(t, true); held {
-		return
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, held := turns.Load(name); held {
+			return
+		}
 	}
+	turns.Store(t.Name(), true)
+	t.Cleanup(func() { turns.Delete(t.Name()) })
 	for {
 		for i := range min(max(runtime.NumCPU()/coresEach, 1), portRanges/2) {
 			if claim(t, fmt.Sprint("turn-", i)) {

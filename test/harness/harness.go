@@ -29,7 +29,7 @@ type Cluster struct {
 }
 
 // Start returns a cluster that serves. Unless the options say otherwise it has 3 nodes a region, 8
-// shards, a witness and a round trip of 70 ms.
+// shards, a witness and a round trip of 70 ms. It waits its turn, so call t.Parallel before it.
 func Start(t testing.TB, o local.Options) *Cluster {
 	t.Helper()
 	o.Binary, o.BasePort, o.Dir, o.Tethered = Binary(t), Ports(t), Dir(t), true

@@ -1,0 +1,129 @@
+// Package layers holds the tree to its design: imports run one way, and the core is deterministic.
+package layers
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// A package may import its own subfolders, and the rows below its own. Tests are exempt.
+var rows = [][]string{
+	{"cmd"},
+	{"bench", "demo"},
+	{"history"},
+	{"local", "node"},
+	{"api", "console", "client", "process", "sim"},
+	{"auth", "certs", "clock", "codec", "memory", "core"},
+	{"router"},
+	{"failover", "mirror", "witness"},
+	{"shard"},
+	{"lease"},
+	{"directory"},
+	{"replica"},
+	{"ownership", "machine", "limits"},
+	{"proto"},
+}
+
+// The core runs on a machine.Machine and knows no other world, so that a simulated run can be replayed.
+var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "machine"}
+
+var (
+	bannedImports = []string{"math/rand", "math/rand/v2", "crypto/rand", "hash/maphash", "net/http", "os/exec"}
+	bannedCalls   = []string{
+		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTimer", "time.NewTicker",
+		"context.WithTimeout", "context.WithDeadline", "net.Dial", "net.Listen", "os.Open", "os.Create", "os.ReadFile", "os.WriteFile",
+	}
+)
+
+const module = "tidewell.dev/homeport/"
+
+// part names the row's entry that a folder belongs to.
+func part(folder string) string {
+	first, _, _ := strings.Cut(strings.TrimPrefix(folder, "internal/"), "/")
+	return first
+}
+
+func row(part string) int {
+	return slices.IndexFunc(rows, func(parts []string) bool { return slices.Contains(parts, part) })
+}
+
+// sources calls visit with each file of the product that was written by hand.
+func sources(t *testing.T, visit func(part string, file *ast.File, at func(ast.Node) token.Position)) {
+	files := token.NewFileSet()
+	for _, top := range []string{"client", "cmd", "internal", "proto"} {
+		err := filepath.WalkDir(path.Join("../..", top), func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") || strings.HasSuffix(name, ".pb.go") {
+				return err
+			}
+			file, err := parser.ParseFile(files, name, nil, parser.SkipObjectResolution)
+			if err == nil {
+				visit(part(strings.TrimPrefix(name, "../../")), file, func(n ast.Node) token.Position { return files.Position(n.Pos()) })
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func imported(spec *ast.ImportSpec) string {
+	name, _ := strconv.Unquote(spec.Path.Value)
+	return name
+}
+
+func TestImportsRunDownward(t *testing.T) {
+	sources(t, func(importer string, file *ast.File, at func(ast.Node) token.Position) {
+		if row(importer) < 0 {
+			t.Errorf("%v: %s is in no row", at(file), importer)
+		}
+		for _, spec := range file.Imports {
+			folder, ours := strings.CutPrefix(imported(spec), module)
+			if target := part(folder); ours && target != importer && row(target) <= row(importer) {
+				t.Errorf("%v: %s imports %s, which is not below it", at(spec), importer, target)
+			}
+		}
+	})
+}
+
+func TestTheCoreIsDeterministic(t *testing.T) {
+	sources(t, func(part string, file *ast.File, at func(ast.Node) token.Position) {
+		if !slices.Contains(core, part) {
+			return
+		}
+		ast.Inspect(file, func(node ast.Node) bool {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%v: the core starts no goroutine; use Machine.Go", at(node))
+			case *ast.ImportSpec:
+				if slices.Contains(bannedImports, imported(node)) {
+					t.Errorf("%v: the core may not import %s", at(node), imported(node))
+				}
+			case *ast.SelectorExpr:
+				if owner, ok := node.X.(*ast.Ident); ok && slices.Contains(bannedCalls, owner.Name+"."+node.Sel.Name) {
+					t.Errorf("%v: the core may not use %s.%s; ask its Machine", at(node), owner.Name, node.Sel.Name)
+				}
+			}
+			return true
+		})
+	})
+}
+
+// The checker's verdict means something only if it cannot share a mistake with the server.
+func TestTheCheckerSharesNoLogicWithTheServer(t *testing.T) {
+	sources(t, func(importer string, file *ast.File, at func(ast.Node) token.Position) {
+		for _, spec := range file.Imports {
+			if folder, ours := strings.CutPrefix(imported(spec), module); ours && importer == "history" && slices.Contains(core, part(folder)) {
+				t.Errorf("%v: the checker imports %s", at(spec), folder)
+			}
+		}
+	})
+}
