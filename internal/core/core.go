@@ -1,0 +1,130 @@
+// Package core assembles the deterministic part of a node on a machine, real or simulated.
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/directory"
+	"tidewell.dev/homeport/internal/failover"
+	"tidewell.dev/homeport/internal/lease"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/mirror"
+	"tidewell.dev/homeport/internal/replica"
+	"tidewell.dev/homeport/internal/router"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// What the logs keep unless the Config says otherwise. The budget is three times what a node of a
+// full-size cluster adds in twenty minutes at peak.
+const (
+	DefaultLogRetention   = 5 * time.Minute
+	DefaultLogBudgetBytes = 3 << 30
+)
+
+// Config is what the parts of a node are told. Each field is described where it is used.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	Cluster     string
+	MemoryBytes int64
+	Shards      int
+
+	Founders, Far    []string
+	Zone, GRPC, HTTP string
+	ReplaceAfter     time.Duration
+
+	Witness        string
+	ManualFailover bool
+
+	LogRetention   time.Duration
+	LogBudgetBytes uint64
+
+	Traffic func() *pb.NodeTraffic
+}
+
+// Core is a running node, less its listeners.
+type Core struct {
+	host      *replica.Host
+	directory *directory.Service
+	lease     *lease.Service
+	router    *router.Router
+}
+
+// Start opens the node's store and starts its parts. It runs on the loop.
+func Start(m machine.Machine, c Config) (*Core, error) {
+	d := directory.New(m, directory.Config{
+		Shards: c.Shards, Founders: c.Founders, Far: c.Far, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
+		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
+	})
+	l := lease.New(m, d, lease.Config{Witness: c.Witness, ManualFailover: c.ManualFailover})
+	link := mirror.New(m, d, l, mirror.Config{
+		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
+	})
+	r := router.New(m, c.Shards, router.Parts{Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic})
+	host, err := replica.Open(m, replica.Config{
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, MemoryBytes: c.MemoryBytes, Resolve: d.Resolve,
+		NewStateMachine: func(g *replica.Group) replica.StateMachine {
+			if g.ID() == replica.DirectoryGroup {
+				return d.NewStateMachine(g)
+			}
+			return r.NewShard(g)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.Start(host, failover.New(m, d, l, r))
+	core := &Core{host: host, directory: d, lease: l, router: r}
+	d.SetLoad(core.load)
+	d.Start(host)
+	return core, nil
+}
+
+func (c *Core) load() map[replica.GroupID]uint64 {
+	load := map[replica.GroupID]uint64{}
+	for s := range c.router.Copies {
+		load[replica.GroupID(s.ID)] = s.Requests()
+	}
+	return load
+}
+
+// Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.
+func (c *Core) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	c.router.Submit(actor, requests, reply)
+}
+
+// Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.
+func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready() }
+
+// Credential returns the credential whose secret has this hash, or nil. Safe from any goroutine.
+func (c *Core) Credential(secretHash [32]byte) *pb.Credential {
+	return c.directory.Credential(secretHash)
+}
+
+// Vitals is one node's own state, for its metrics.
+type Vitals struct {
+	Standing   lease.Standing
+	HoldsLease bool
+	Pressure   replica.Pressure
+	Copies     []replica.CopyReport
+	// Led has the shards that this node leads.
+	Led []*pb.ShardStatus
+}
+
+// Vitals runs on the loop.
+func (c *Core) Vitals() Vitals {
+	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Copies: c.host.Copies()}
+	v.HoldsLease = c.lease.Holds(v.Standing.Term)
+	for s := range c.router.Copies {
+		if s.Status().Leading {
+			v.Led = append(v.Led, c.router.Mirror.Report(s))
+		}
+	}
+	return v
+}
+
+// Close closes the store. It runs on the loop, and nothing may run there after it.
+func (c *Core) Close() error { return c.host.Close() }
