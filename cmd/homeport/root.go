@@ -14,6 +14,8 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 
 	group(root, "Run a cluster:", []*cobra.Command{
 		localCommand(),
+		nodeCommand(),
+		witnessCommand(),
 		certsCommand(),
 	})
 

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"tidewell.dev/homeport/internal/node"
+)
+
+// processFlags gives a command the settings that nodes and the witness share, and lets a file
+// supply any of its flags.
+func processFlags(command *cobra.Command, c *node.Common, defaultName string) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	file := flags.String("config", "", "a YAML file whose keys are these flags' names; flags override it")
+	command.PreRunE = func(*cobra.Command, []string) error { return readSettings(*file, flags) }
+
+	flags.StringVar(&c.Name, "name", defaultName, "this process's name, which no other in the cluster has")
+	flags.StringVar(&c.Cluster, "cluster", "homeport", "the cluster's name; processes of another are refused")
+	flags.StringVar(&c.Peer, "peer", "127.0.0.1:7102", "the address at which the cluster's other processes reach this one")
+	flags.StringVar(&c.HTTP, "http", "127.0.0.1:7100", "the address at which HTTP clients reach it")
+	flags.StringVar(&c.Bind, "bind", "", "the host to listen on, such as 0.0.0.0, if not that of each address")
+	flags.StringVar(&c.Certs, "certs", "", "this process's folder from homeport certs; turns on TLS")
+	flags.BoolVar(&c.PlainClients, "plain-clients", false, "use TLS with peers only")
+	flags.BoolVar(&c.Insecure, "insecure", false, "allow a listener without TLS beyond loopback")
+	flags.StringVar(&c.Proxy, "proxy", "", "an HTTP CONNECT proxy, HOST:PORT, through which to reach the other sites")
+	flags.BoolVar(&c.ProxyOwnSite, "proxy-own-site", false, "reach this site's processes through the proxy too")
+	flags.StringVar(&c.LogLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&c.LogFormat, "log-format", "text", "text or json")
+}
+
+// readSettings sets, from a file, the flags that the command line left alone.
+func readSettings(path string, flags *pflag.FlagSet) error {
+	if path == "" {
+		return nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("config: %w", err)
+	}
+	var settings map[string]yaml.Node
+	if err := yaml.Unmarshal(content, &settings); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	var problems []error
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		value := settings[name]
+		if err := setFlag(flags.Lookup(name), &value); err != nil {
+			problems = append(problems, fmt.Errorf("%s:%d: %s: %w", path, value.Line, name, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func setFlag(flag *pflag.Flag, value *yaml.Node) error {
+	if flag == nil || flag.Name == "config" || flag.Name == "help" {
+		return errors.New("there is no such setting; --help lists them")
+	}
+	list, isList := flag.Value.(pflag.SliceValue)
+	switch {
+	case flag.Changed:
+		return nil
+	case value.Kind == yaml.ScalarNode:
+		if err := flag.Value.Set(value.Value); err != nil {
+			return fmt.Errorf("%q is not a valid %s", value.Value, flag.Value.Type())
+		}
+		return nil
+	case !isList:
+		return errors.New("takes one value")
+	}
+	var items []string
+	if err := value.Decode(&items); err != nil {
+		return errors.New("takes a list of strings")
+	}
+	return list.Replace(items)
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/process"
+	"tidewell.dev/homeport/internal/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	readyMetric = "homeport_ready"
+	readyHelp   = "1 if /readyz would answer 200."
+
+	// Anyone may scrape, and asking costs the region messages, so an answer is reused for this long.
+	answerLife = time.Second
+	answerWait = 2 * time.Second
+)
+
+// gauges reports what the core knows, as of the scrape.
+type gauges struct {
+	process *process.Process
+	core    *core.Core
+
+	mutex  sync.Mutex
+	asked  time.Time
+	vitals *core.Vitals
+	status *pb.StatusResponse
+}
+
+// Describe says nothing, since which gauges there are depends on who answers.
+func (g *gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g *gauges) Collect(metrics chan<- prometheus.Metric) {
+	out := sink(metrics)
+	out.gauge(readyMetric, readyHelp, truth(g.core.Ready()))
+	vitals, status := g.ask()
+	if vitals != nil {
+		out.node(vitals)
+	}
+	if status != nil {
+		out.region(status)
+	}
+}
+
+func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Since(g.asked) < answerLife {
+		return g.vitals, g.status
+	}
+	g.status = nil
+	g.vitals = await(func(answer func(*core.Vitals)) {
+		g.process.Post(func() { answer(new(g.core.Vitals())) })
+	})
+	// A region's status asks every node. If every node's scrape asked for it, the cost would grow with
+	// the square of the region, so only the few that hold the directory do.
+	if g.vitals != nil && slices.ContainsFunc(g.vitals.Copies, func(c replica.CopyReport) bool { return c.ID == replica.DirectoryGroup }) {
+		g.status = await(func(answer func(*pb.Response)) {
+			g.core.Submit("metrics", []*pb.Request{{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}}, answer)
+		}).GetStatus()
+	}
+	g.asked = time.Now()
+	return g.vitals, g.status
+}
+
+// await returns nil if the answer is slow: a node in trouble is the one whose other metrics matter most.
+func await[T any](ask func(answer func(*T))) *T {
+	answers := make(chan *T, 1)
+	ask(func(answer *T) { answers <- answer })
+	select {
+	case answer := <-answers:
+		return answer
+	case <-time.After(answerWait):
+		return nil
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+func (s sink) gauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+// byState gives every state a series, so that none appears and disappears.
+func (s sink) byState(name, help string, states []string, value func(state string) float64) {
+	description := prometheus.NewDesc(name, help, []string{"state"}, nil)
+	for _, state := range states {
+		s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value(state), state)
+	}
+}
+
+func (s sink) region(status *pb.StatusResponse) {
+	s.byState("homeport_region_state", "1 for the region's state.", []string{"serving", "fenced", "rejoining"},
+		func(state string) float64 { return truth(status.State == state) })
+	s.byState("homeport_region_witness", "1 for the witness's state, as the region sees it.", []string{"up", "down", "none"},
+		func(state string) float64 { return truth(status.Witness == state) })
+	s.gauge("homeport_region_term", "The term of the last takeover.", float64(status.Term))
+	s.gauge("homeport_region_other_deposed", "1 from taking over the other region until reinstating it.", truth(status.Deposed == status.Region.Other()))
+	s.gauge("homeport_region_tenants", "Tenants that the region holds.", float64(status.Tenants))
+	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
+	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
+	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
+	s.gauge("homeport_region_alarms", "Things that need an operator. homeport status names them.", float64(len(status.Alarms)))
+	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
+	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is.", status.Link.GetLagSeconds())
+	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
+}
+
+func (s sink) node(v *core.Vitals) {
+	behind := 0
+	for _, c := range v.Copies {
+		if !c.Status.Ready {
+			behind++
+		}
+	}
+	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
+	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
+	s.gauge("homeport_copies_behind", "Those that are still catching up.", float64(behind))
+	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
+	s.gauge("homeport_store_stalled", "1 while syncs hang or are very slow.", truth(v.Pressure.Stalled))
+	s.gauge("homeport_store_strained", "1 while compaction is behind.", truth(v.Pressure.Strained))
+	if v.Pressure.DiskTotal > 0 {
+		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk.", float64(v.Pressure.DiskFree))
+		s.gauge("homeport_disk_size_bytes", "Size of the data folder's disk.", float64(v.Pressure.DiskTotal))
+	}
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

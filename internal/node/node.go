@@ -1,0 +1,137 @@
+// Package node is one real process, a node or the witness: it checks the settings, and starts and
+// stops the parts. Nothing here decides anything about data.
+//
+// A process that is killed at any moment is as safe as one that stops here. Stopping in order only
+// spares its clients some retries.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/api"
+	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/memory"
+	"tidewell.dev/homeport/internal/process"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// drainWait is how long a node that stops goes on answering the requests that it has taken.
+const drainWait = 3 * time.Second
+
+type node struct {
+	*base
+	config  Config
+	token   string
+	traffic traffic
+}
+
+// Run is a node's process. It returns when ctx ends.
+func Run(ctx context.Context, c Config) (err error) {
+	if err := c.check(); err != nil {
+		return err
+	}
+	n := &node{config: c}
+	region, _ := pb.ParseRegion(c.Region)
+	if n.base, err = newBase(c.Common, machine.Site(region)); err != nil {
+		return err
+	}
+	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
+		return fmt.Errorf("admin-token-file: %w", err)
+	}
+	folder, err := claimFolder(c.Data)
+	if err != nil {
+		return fmt.Errorf("data: %w", err)
+	}
+	defer folder.Close()
+	go memory.Govern(ctx, c.Memory)
+
+	p, err := n.startProcess(c.Shards)
+	if err != nil {
+		return err
+	}
+	var running *core.Core
+	p.Call(func() { running, err = n.startCore(p) })
+	if err != nil {
+		p.Close()
+		return err
+	}
+	n.registry.MustRegister(&gauges{process: p, core: running})
+	err = n.serve(ctx, running)
+	p.Close()
+	return errors.Join(err, running.Close())
+}
+
+// claimFolder locks the data folder for as long as the file is open.
+func claimFolder(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("another node is running on %s: each needs a folder of its own", dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return folder, nil
+}
+
+func (n *node) startCore(p *process.Process) (*core.Core, error) {
+	c, url := n.config, "http://"+n.HTTP
+	if n.clientTLS() {
+		url = "https://" + n.HTTP
+	}
+	return core.Start(p, core.Config{
+		FS: vfs.Default, Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
+		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
+		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
+		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,
+		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
+		Traffic: n.traffic.read,
+	})
+}
+
+// serve answers clients until ctx ends or a listener fails.
+func (n *node) serve(ctx context.Context, running *core.Core) error {
+	httpListener, err := n.listen("http", n.HTTP)
+	if err != nil {
+		return err
+	}
+	grpcListener, err := n.listen("grpc", n.config.GRPC)
+	if err != nil {
+		return errors.Join(err, httpListener.Close())
+	}
+	server := api.New(api.Config{
+		Backend: running, Node: n.Name, AdminToken: n.token,
+		TLS: n.forClients(), Registry: n.registry, Log: n.log,
+	})
+	n.traffic.server.Store(server)
+
+	failed := make(chan error, 2)
+	go func() { failed <- server.ServeHTTPOn(httpListener) }()
+	go func() { failed <- server.ServeGRPCOn(grpcListener) }()
+	n.log.Info("started", "cluster", n.Cluster, "region", n.config.Region, "peer", n.Peer, "http", n.HTTP, "grpc", n.config.GRPC,
+		"data", n.config.Data, "memory", n.config.Memory.String(), "peer_tls", n.keys != nil, "client_tls", n.clientTLS())
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+
+	n.log.Info("stopping")
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainWait)
+	defer cancel()
+	server.Shutdown(drain)
+	return err
+}

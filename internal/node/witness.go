@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/witness"
+)
+
+// RunWitness is the witness's process. It returns when ctx ends.
+func RunWitness(ctx context.Context, c Common) error {
+	if err := errors.Join(c.problems()...); err != nil {
+		return err
+	}
+	b, err := newBase(c, machine.Witness)
+	if err != nil {
+		return err
+	}
+	listener, err := b.listen("http", c.HTTP)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config := b.forClients(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	p, err := b.startProcess(0)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	var w *witness.Witness
+	p.Call(func() { w = witness.New(p) })
+
+	server := &http.Server{
+		Handler:      witnessRoutes(w, b.registry),
+		ReadTimeout:  10 * time.Second,
+		WriteTimeout: 10 * time.Second,
+		IdleTimeout:  2 * time.Minute,
+		ErrorLog:     slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
+	}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	b.log.Info("started", "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func witnessRoutes(w *witness.Witness, registry *prometheus.Registry) http.Handler {
+	registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: readyMetric, Help: readyHelp},
+		func() float64 { return truth(w.Ready()) }))
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /healthz", func(answer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(answer, "ok") })
+	routes.HandleFunc("GET /readyz", func(answer http.ResponseWriter, _ *http.Request) {
+		if !w.Ready() {
+			http.Error(answer, "not yet registered with both regions", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(answer, "ok")
+	})
+	return routes
+}
