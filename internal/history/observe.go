@@ -13,36 +13,42 @@ type Ask func(pb.Region, *pb.Request) *Call
 
 const pageItems = 1000
 
-// AtRest returns nil once both regions serve under one term, have nothing left to exchange, and
-// have equal digests. Otherwise it says what is missing. Poll it after the load and faults end.
+// Settled returns nil once both regions serve under one term, with the link up and no takeover
+// left to finish. Otherwise it says what is missing.
+func Settled(ask Ask) error {
+	_, err := backlog(ask)
+	return err
+}
+
+// AtRest returns nil once the regions are settled, have nothing left to send, and have equal
+// digests. Poll it after the load and the faults have ended.
 func AtRest(ask Ask) error {
-	var terms [2]uint64
-	var digests [2]string
-	for i, region := range regions {
-		call := ask(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}})
-		status := call.Response.GetStatus()
-		if !resting(status) {
-			return fmt.Errorf("not at rest: %v", call)
-		}
-		terms[i] = status.Term
+	events, err := backlog(ask)
+	if err != nil {
+		return err
 	}
-	for i, region := range regions {
-		call := ask(region, digestRequest())
-		if !call.OK() {
-			return fmt.Errorf("not at rest: %v", call)
-		}
-		digests[i] = call.Response.GetDigest().GetDigest()
-	}
-	if terms[0] != terms[1] || digests[0] != digests[1] {
-		return fmt.Errorf("not at rest: the terms are %v and the digests %v", terms, digests)
+	east, west := ask(pb.East, digestRequest()), ask(pb.West, digestRequest())
+	if events > 0 || !east.OK() || east.Response.GetDigest().GetDigest() != west.Response.GetDigest().GetDigest() {
+		return fmt.Errorf("not at rest, with a backlog of %d:\n%v\n%v", events, east, west)
 	}
 	return nil
 }
 
-func resting(s *pb.StatusResponse) bool {
+// backlog returns what two settled regions have yet to send each other.
+func backlog(ask Ask) (uint64, error) {
+	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}
+	east, west := ask(pb.East, request), ask(pb.West, request.CloneVT())
+	e, w := east.Response.GetStatus(), west.Response.GetStatus()
+	if !settled(e) || !settled(w) || e.Term != w.Term {
+		return 0, fmt.Errorf("not settled:\n%v\n%v", east, west)
+	}
+	return e.Link.BacklogEvents + w.Link.BacklogEvents, nil
+}
+
+func settled(s *pb.StatusResponse) bool {
 	unsettled := func(shard *pb.ShardStatus) bool { return shard.State != "serving" || !shard.Settled }
-	return s.GetState() == "serving" && !s.Deposed.Valid() && s.ShardsSilent == 0 &&
-		s.Link.GetUp() && s.Link.GetBacklogEvents() == 0 && !slices.ContainsFunc(s.Shards, unsettled)
+	return s.GetState() == "serving" && !s.Deposed.Valid() && s.ShardsSilent == 0 && s.Link.GetUp() &&
+		!slices.ContainsFunc(s.Shards, unsettled)
 }
 
 func digestRequest() *pb.Request {

@@ -29,8 +29,8 @@ type Load struct {
 // burst is how many requests a region is sent at once, on average, so that they share batches.
 const burst = 3
 
-// Run creates the tenants and starts the load, which goes on whatever the answers until stop is
-// called. Stop returns once the last call has ended, and may be called again.
+// Run creates the tenants, unless the context ends first, and starts the load. That goes on whatever
+// the answers until stop is called, which returns once the last call has ended and may be called again.
 func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) {
 	market, creations := workload.NewMarket(load.Seed, load.Prefix, load.Tenants)
 	market.Reconcile = load.Reconcile
@@ -38,7 +38,7 @@ func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) 
 	if err := b.create(ctx, creations); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, region := range regions {
 		b.running.Go(func() { b.offer(ctx, region, time.Second*burst*2/time.Duration(load.Rate)) })
 	}

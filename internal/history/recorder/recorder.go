@@ -52,6 +52,9 @@ func New(layout *local.Layout) (*Recorder, error) {
 	return &Recorder{layout: layout, client: &http.Client{Transport: transport}, began: time.Now(), refusing: map[string]bool{}}, nil
 }
 
+// Began returns when the history's clock started.
+func (r *Recorder) Began() time.Time { return r.began }
+
 // Now returns the time on the history's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 

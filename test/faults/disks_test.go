@@ -1,0 +1,137 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// staleDisks are the ways in which a node comes back with less than it had.
+var staleDisks = map[string]func(r *run, node string) (restart func()){
+	"empty": (*run).wipe,
+	"old":   (*run).rollBack,
+}
+
+// By the end, no disk that took part in the first writes is left.
+func TestEachNodeInTurnReturnsWithAStaleDisk(t *testing.T) {
+	for name, spoil := range staleDisks {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, local.Options{})
+			r.saveDisks("east")
+			r.cut() // so that West cannot make up for anything
+			for _, node := range r.nodes("east") {
+				r.traffic(east)
+				spoil(r, node)()
+				r.ready(node)
+			}
+			r.finishUnharmed()
+		})
+	}
+}
+
+// Two nodes hold an acknowledged write. One loses it and returns while the other is down; with the
+// node that never had it, it makes a majority that must not be used.
+func TestTheOnlyOtherHolderIsDownWhenAStaleNodeReturns(t *testing.T) {
+	for name, spoil := range staleDisks {
+		for how, behind := range map[string]func(*run, string) func(){"restarted": (*run).kill, "thawed": (*run).pause} {
+			t.Run(name+" and the third "+how, func(t *testing.T) {
+				r := start(t, local.Options{ManualFailover: true})
+				r.saveDisks("east-1")
+				heal := r.cut()
+				returnBehind := behind(r, "east-0")
+				r.traffic(east)
+				precious := r.write(east, eastShop)
+				returnHolder := r.kill("east-2")
+				together(spoil(r, "east-1"), returnBehind, heal)()
+
+				outlastLease()
+				r.refusedByAll(east, r.newWrite(eastShop))
+				if r.notReady("east-1") == nil {
+					t.Error("the stale node says that it can vote")
+				}
+				returnHolder()
+				r.must(east, read(eastShop, "note", precious.Token))
+				r.finishUnharmed()
+			})
+		}
+	}
+}
+
+func TestVouchingForTwoDisksOfThree(t *testing.T) {
+	r := start(t, local.Options{ManualFailover: true})
+	last := r.write(east, eastShop)
+	r.kill("east")
+	r.check(errors.Join(r.cluster.Start("east-0"), r.cluster.Start("east-1")))
+	outlastLease()
+	r.refusedByAll(east, r.newWrite(eastShop))
+	r.must(east, vouch("disks"))
+	r.must(east, read(eastShop, "note", last.Token))
+	r.writesAll(east, allTenants(east)...)
+	r.finishUnharmed()
+}
+
+func TestADamagedFileIsHealed(t *testing.T) {
+	for name, pattern := range map[string]string{"tables": "*.sst", "write-ahead log": "*.log", "manifest": "MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			const node = "east-0"
+			r := start(t, local.Options{})
+			r.backlog(east, 1)
+			r.kill(node)() // a restart turns what was written into tables
+			r.ready(node)
+			r.traffic(east, west)
+			restart := r.kill(node)
+			r.cluster.Must(damage(r.cluster.Node(node).Data, pattern))
+			restart()
+
+			// A node may stop when it meets the damage. Its supervisor starts it again.
+			digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+			for range 3 {
+				r.eventually(node+" heals", func() error {
+					r.check(r.cluster.Start(node))
+					for _, tenant := range allTenants(east) {
+						if call := r.AskNode(node, read(tenant, "bulk", "")); !call.OK() {
+							return errors.New(call.String())
+						}
+					}
+					r.AskNode(node, digest)
+					return r.notReady(node)
+				})
+				r.traffic(east)
+			}
+			// From here on the healed copy is needed for every majority, and is the source of another.
+			restart = r.wipe("east-1")
+			r.writesAll(east, allTenants(east)...)
+			restart()
+			r.finishUnharmed()
+		})
+	}
+}
+
+// damage flips bits throughout the first half of the files that match.
+func damage(dir, pattern string) error {
+	damaged := 0
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if matches, _ := filepath.Match(pattern, filepath.Base(path)); err != nil || !matches || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for i := min(100, len(content)/4); i < len(content)/2; i += 2000 {
+			content[i] ^= 0x10
+			damaged++
+		}
+		return os.WriteFile(path, content, 0o600)
+	})
+	if err == nil && damaged == 0 {
+		return fmt.Errorf("%s has no %s to damage", dir, pattern)
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestMovesThereAndBackAtOnce(t *testing.T) {
+	r := start(t, local.Options{})
+	tenants := allTenants(east)
+	for range 5 {
+		for _, to := range []pb.Region{west, east} {
+			if operation := r.operate(to.Other(), move(to, tenants...)); operation.Total != uint64(len(tenants)) {
+				t.Errorf("a move of %d tenants ended as %v", len(tenants), operation)
+			}
+		}
+	}
+	for _, region := range regions {
+		if tenant := r.owner(region, eastShop, east, east); tenant.Seq != 0 {
+			t.Errorf("moves took sequence numbers: %v", tenant)
+		}
+	}
+	r.writesAll(east, tenants...)
+	r.finishUnharmed()
+}
+
+func TestAMoveEndsTheOldEpoch(t *testing.T) {
+	r := start(t, local.Options{})
+	first := r.newWrite(eastShop)
+	before := r.must(east, first).GetCommit()
+	r.operate(east, move(west, eastShop))
+	for _, region := range regions {
+		r.owner(region, eastShop, west, west)
+		stale := r.newWrite(eastShop)
+		stale.GetCommit().Epoch = before.Epoch
+		if refusal := r.refusal(region, stale, pb.Code_CODE_STALE_EPOCH).Response.GetError(); refusal.Owner != west {
+			t.Errorf("the refusal names the wrong owner: %v", refusal)
+		}
+		if repeat := r.must(region, first).GetCommit(); repeat.Token != before.Token {
+			t.Errorf("a repeat across a move got %v after %v", repeat, before)
+		}
+	}
+	if after := r.write(east, eastShop); after.Epoch != before.Epoch+1 || after.Seq != before.Seq+1 {
+		t.Errorf("after %v and a move came %v", before, after)
+	}
+	r.finishUnharmed()
+}
+
+func TestAMoveIntoACutIsRefused(t *testing.T) {
+	r := start(t, local.Options{})
+	r.cut()
+	r.linkDown(east)
+	r.refusedByAll(east, move(west, allTenants(east)...))
+	r.writesAll(east, allTenants(east)...)
+	r.finishUnharmed()
+	r.owner(west, eastShop, east, east)
+}
+
+func TestAMoveOutlivesEveryNode(t *testing.T) {
+	r := start(t, local.Options{})
+	to := west
+	for i := range 3 {
+		operation := r.must(to.Other(), move(to, allTenants(east)...)).GetOperation()
+		node := fmt.Sprint(to.Other().Name(), "-", i)
+		restart := r.kill(node)
+		if operation = r.ended(to.Other(), operation); operation.State != "done" {
+			t.Fatalf("without %s the move ended as %v", node, operation)
+		}
+		r.writesAll(to, allTenants(east)...)
+		restart()
+		r.ready(node)
+		to = to.Other()
+	}
+	r.finishUnharmed()
+}
+
+// interruptedMove has East give its tenants away just as the link fails.
+func (r *run) interruptedMove() (heal func()) {
+	r.t.Helper()
+	r.eventually("a move is accepted and goes unheard", func() error {
+		heal = r.cut()
+		call := r.Ask(east, move(west, allTenants(east)...))
+		if !call.OK() {
+			heal()
+			r.settled()
+			return errors.New(call.String())
+		}
+		return nil
+	})
+	return heal
+}
+
+func TestATimeoutNeverForcesAMove(t *testing.T) {
+	r := start(t, local.Options{})
+	r.interruptedMove()
+	r.owner(east, eastShop, west, west)
+	outlastLease()
+	r.refusedByAll(east, r.newWrite(eastShop))
+	r.refusedByAll(west, r.newWrite(eastShop))
+	r.finishUnharmed()
+	r.owner(west, eastShop, west, west)
+}
+
+func TestFailoverInTheMiddleOfAMove(t *testing.T) {
+	t.Run("the giver dies", func(t *testing.T) {
+		r := start(t, local.Options{})
+		r.interruptedMove()
+		r.owner(east, eastShop, west, west)
+		r.kill("east")
+		r.writesAll(west, allTenants(east)...)
+		r.finishAfter(1)
+		if takeover := r.takeovers(east)[0]; takeover.UndoneMoves == 0 {
+			t.Errorf("the move is not reported undone: %v", takeover)
+		}
+	})
+	t.Run("the taker dies", func(t *testing.T) {
+		r := start(t, local.Options{})
+		r.interruptedMove()
+		r.owner(east, eastShop, west, west)
+		r.kill("west")
+		r.writesAll(east, allTenants(east)...)
+		r.finishAfter(1)
+		r.owner(west, eastShop, west, east)
+	})
+}

@@ -1,0 +1,49 @@
+package faults
+
+import pb "tidewell.dev/homeport/proto/homeportv1"
+
+func put(key, document string) *pb.Op { return &pb.Op{Key: key, Value: []byte(document)} }
+
+func remove(key string) *pb.Op { return &pb.Op{Key: key} }
+
+func read(tenant, key, after string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+}
+
+func creation(tenant string, home pb.Region) *pb.Request {
+	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: tenant, Home: home}}}
+}
+
+func statusRequest() *pb.Request {
+	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}
+}
+
+func move(to pb.Region, tenants ...string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: to, Tenants: tenants}}}
+}
+
+func failover(from pb.Region) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from}}}
+}
+
+func confirmDown(from pb.Region) *pb.Request {
+	request := failover(from)
+	request.GetFailover().ConfirmDown = true
+	return request
+}
+
+func failback(to pb.Region) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}}
+}
+
+func vouch(what string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
+}
+
+func operationRequest(id string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: id}}}
+}
+
+func resolve(request *pb.ResolveRequest) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Resolve{Resolve: request}}
+}

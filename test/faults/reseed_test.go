@@ -1,0 +1,136 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (r *run) requireLost(report *history.Report, write *pb.CommitResponse) {
+	r.t.Helper()
+	if report.Lost == 0 {
+		r.t.Errorf("the checker saw no loss: %v", report)
+	}
+	for _, region := range regions {
+		r.refusal(region, read(eastShop, "note", write.Token), pb.Code_CODE_LOST)
+	}
+}
+
+func TestReseedARegionThatLostItsDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		options   local.Options
+		takenOver bool // before it is back
+	}{
+		"after a takeover": {takenOver: true},
+		"back at once":     {options: local.Options{ManualFailover: true}},
+		"with no witness":  {options: twoSites},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, c.options)
+			safe := r.writeToBoth(east, eastShop)
+			gone, heal := r.strand(east)
+			whole := r.loseDisks(east)
+			restart := r.wipe("east")
+			heal()
+			if c.takenOver {
+				r.writesAll(west, allTenants(east)...)
+			}
+			restart()
+			r.must(east, read(eastShop, "note", safe.Token))
+			r.settled()
+			whole()
+			r.operate(west, failback(east))
+			r.writesAll(east, allTenants(east)...)
+			r.requireLost(r.finish(), gone)
+		})
+	}
+}
+
+func TestReseedARegionFromOldDisks(t *testing.T) {
+	t.Run("older than what the other has", func(t *testing.T) {
+		r := start(t, local.Options{ManualFailover: true})
+		r.saveDisks("east")
+		r.traffic(east, west)
+		safe := r.writeToBoth(east, eastShop)
+		gone, heal := r.strand(east)
+		whole := r.loseDisks(east)
+		restart := r.rollBack("east")
+		heal()
+		restart()
+		r.must(east, read(eastShop, "note", safe.Token))
+		r.settled()
+		whole()
+		r.requireLost(r.finish(), gone)
+	})
+	t.Run("holding stranded writes", func(t *testing.T) {
+		r := start(t, local.Options{})
+		filed, heal := r.strand(east)
+		r.saveDisks("east")
+		gone := r.write(east, eastShop)
+		whole := r.loseDisks(east)
+		restart := r.rollBack("east")
+		heal()
+		r.writesAll(west, allTenants(east)...)
+		restart()
+		r.settled()
+		whole()
+		r.finish()
+		r.requireStranded(eastShop, filed)
+		r.refusedByAll(east, read(eastShop, "note", gone.Token))
+	})
+	t.Run("from before it was deposed and reinstated", func(t *testing.T) {
+		r := start(t, local.Options{})
+		r.saveDisks("east")
+		filed, restart := r.loseEast()
+		r.writesAll(west, allTenants(east)...)
+		restart()
+		r.returnAndFailBack(east)
+		safe := r.writeToBoth(east, eastShop)
+		whole := r.loseDisks(east)
+		r.rollBack("east")()
+		r.must(east, read(eastShop, "note", safe.Token))
+		r.settled()
+		whole()
+		r.finish()
+		r.requireStranded(eastShop, filed)
+	})
+}
+
+func TestReseedARegionThatStayedAwayPastTheBudget(t *testing.T) {
+	r := start(t, local.Options{Settings: []string{"log-budget=8MiB", "log-retention=2s"}})
+	last, restart := r.loseEast()
+	r.writesAll(west, allTenants(east)...)
+	r.backlog(west, 24) // and none of it may be refused
+	fromStart := &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{
+		Origin: west, Shard: pb.ShardOf(westShop, 8), After: new(uint64(1)), Limit: 1,
+	}}}
+	r.until(west, fromStart, "trims its log", func(c *history.Call) bool { return c.Code() == pb.Code_CODE_TRIMMED })
+	restart()
+	r.returnAndFailBack(east)
+	if report := r.finish(); report.Lost > 0 {
+		t.Errorf("East still had its disks: %v", report)
+	}
+	r.requireStranded(eastShop, last)
+}
+
+func TestAReseedOutlivesItsNodes(t *testing.T) {
+	r := start(t, local.Options{})
+	r.backlog(west, 6)
+	whole := r.loseDisks(east)
+	restart := r.wipe("east")
+	r.writesAll(west, allTenants(east)...)
+	restart()
+	for i := range 3 {
+		nodes := []string{fmt.Sprint("east-", i), fmt.Sprint("west-", i)}
+		r.status(east, "hears of the takeover", func(s *pb.StatusResponse) bool { return s.Term > 1 })
+		together(r.kill(nodes[0]), r.kill(nodes[1]))()
+		r.ready(nodes[0])
+		r.ready(nodes[1])
+	}
+	r.settled()
+	whole()
+	r.finish()
+}
