@@ -165,7 +165,7 @@ func opObject(op *pb.Op) object {
 		o["if_match"] = `"` + op.IfMatch + `"`
 	}
 	if op.IfAbsent {
-		o["if_absent"] = true
+		o["if_none_match"] = "*"
 	}
 	return o
 }
