@@ -1,4 +1,4 @@
-.PHONY: build generate test unit processes lint generated alerts model
+.PHONY: build generate test unit processes torture lint generated alerts model
 
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
@@ -19,6 +19,14 @@ unit:
 # Tests on clusters of real processes. They queue for cores among themselves: see test/harness.
 processes:
 	go test -race -timeout 120m ./test/...
+
+# Seeded, overlapping faults on real processes. MODE is witness, two-sites or both. See docs/testing.md.
+torture: DURATION ?= 10m
+torture: MODE ?= both
+torture: SEED ?= $(shell date +%s)
+torture:
+	go test -count=1 -timeout 0 ./test/faults -run TestTorture -v \
+		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
