@@ -29,15 +29,14 @@ func (st *steward) doubting() bool {
 
 // outrun reports whether a node remembers a later chart than the directory, and if so asks for it.
 func (st *steward) outrun(from machine.Sender, version uint64) bool {
-	have := st.chart().Version
-	if version <= have || !st.doubting() {
+	if version <= st.chart().Version || !st.doubting() {
 		return false
 	}
 	now := st.m.Now()
 	if version >= st.census.remembered {
 		st.census.remembered, st.census.rememberedAt = version, now
 		if st.census.asking.due(now, tick) {
-			st.ask(from.Peer, have)
+			st.ask(from.Peer, true)
 		}
 	}
 	return true

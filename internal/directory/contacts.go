@@ -189,7 +189,7 @@ func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
 
 // suspect gives a node that a neighbour has missed a short time to show that it is up.
 func (st *steward) suspect(name string, now machine.Instant) {
-	if c, soon := st.reporting(name), now.Add(suspicionWait); c != nil && c.deadline > soon.Add(suspicionWait) {
+	if c, soon := st.contacts[name], now.Add(suspicionWait); c != nil && c.deadline > soon.Add(suspicionWait) {
 		c.deadline = soon
 		st.hint(c.peer)
 	}

@@ -15,7 +15,7 @@ import (
 // that lives on elsewhere, so the convener first asks the region.
 type convener struct {
 	*Service
-	answered  map[string]bool // knows of no leader
+	answered  map[string]bool // knows of no leader, and of no later chart
 	asking    pacer
 	learning  pacer
 	reminding pacer
@@ -32,7 +32,8 @@ func (c *convener) tick() {
 	if remind {
 		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
 	}
-	if !slices.Contains(seats, c.name) {
+	// If there is a steward the agent will have found it in a few ticks, and the region need not be asked.
+	if !slices.Contains(seats, c.name) || now.Sub(c.started) < 5*tick {
 		return
 	}
 	var silent []string
@@ -54,7 +55,7 @@ func (c *convener) tick() {
 	if c.asking.due(now, beat(len(known))/2) {
 		for _, name := range silent {
 			to, _ := c.Resolve(name)
-			c.ask(to, c.near.chart.Version)
+			c.ask(to, false)
 		}
 	}
 	if remind && len(silent) > tolerated {
@@ -63,15 +64,15 @@ func (c *convener) tick() {
 }
 
 // overhear asks for the chart of a node that remembers more than this one.
-func (c *convener) overhear(from machine.Sender, h *directorypb.Hello) {
-	if c.needed() && h.Version > c.near.chart.Version && c.learning.due(c.m.Now(), tick) {
-		c.ask(from.Peer, c.near.chart.Version)
+func (c *convener) overhear(from machine.Sender, version uint64) {
+	if c.needed() && version > c.near.chart.Version && c.learning.due(c.m.Now(), tick) {
+		c.ask(from.Peer, true)
 	}
 }
 
 func (c *convener) tell(to machine.Sender, ask *directorypb.Ask) {
-	t := &directorypb.Tell{Leader: c.liveLeader()}
-	if c.near.chart.Version > ask.Version {
+	t := &directorypb.Tell{Leader: c.liveLeader(), Version: c.near.chart.Version}
+	if ask.Chart {
 		t.Chart = c.near.chart
 	}
 	if c.state != nil {
@@ -91,7 +92,8 @@ func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
 		c.near.publish(amended(&chart{}, t.Chart), c.random())
 		c.chartsChanged()
 	}
-	c.answered[from.Name] = t.Leader == ""
+	c.overhear(from, t.Version)
+	c.answered[from.Name] = t.Leader == "" && t.Version <= c.near.chart.Version
 	switch {
 	case t.Leader != "":
 		c.agent.hello(c.peer(t.Leader))

@@ -20,7 +20,7 @@ import (
 
 // region is a simulated one: directories on real replica hosts, whose shards hold only a mark.
 type region struct {
-	t      *testing.T
+	t      testing.TB
 	world  *sim.World
 	site   machine.Site
 	config Config
@@ -36,7 +36,21 @@ type node struct {
 	machine    *sim.Machine
 	host       *replica.Host
 	*Service
-	load func() map[replica.GroupID]uint64
+	sent traffic
+}
+
+// meter counts what the directory sends.
+type meter struct {
+	machine.Machine
+	sent *traffic
+}
+
+type traffic struct{ messages, bytes int }
+
+func (m meter) Send(to machine.Peer, topic machine.Topic, body []byte) {
+	m.sent.messages++
+	m.sent.bytes += len(body)
+	m.Machine.Send(to, topic, body)
 }
 
 // origin is a shard's state machine. It keeps the nonce that its group first formed with.
@@ -79,7 +93,7 @@ func newWorld(seed uint64) *sim.World {
 }
 
 // newRegion starts a founder for each letter of zones, which is its zone; a dot has none.
-func newRegion(t *testing.T, w *sim.World, site machine.Site, zones string, shards int) *region {
+func newRegion(t testing.TB, w *sim.World, site machine.Site, zones string, shards int) *region {
 	other := site.Region().Other().Name()
 	r := &region{t: t, world: w, site: site, formed: map[replica.GroupID]map[uint64]bool{},
 		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second, Far: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
@@ -114,7 +128,7 @@ func (r *region) start(nodes ...*node) {
 		n.machine = r.world.Start(n.name, n.peer, 0)
 		c := r.config
 		c.FS, c.Zone, c.GRPC = n.disk, n.zone, n.name+":2"
-		s := New(n.machine, c)
+		s := New(meter{n.machine, &n.sent}, c)
 		host, err := replica.Open(n.machine, replica.Config{
 			FS: n.disk, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
 			NewStateMachine: func(g *replica.Group) replica.StateMachine {
@@ -127,7 +141,6 @@ func (r *region) start(nodes ...*node) {
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		s.SetLoad(n.load)
 		s.Start(host)
 		n.Service, n.host = s, host
 	}

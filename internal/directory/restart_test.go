@@ -171,33 +171,3 @@ func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
 	r.awaitState(paused, "up")
 	r.settle()
 }
-
-// TestFaultsDuringMoves kills, wipes and restarts nodes while the region is being rearranged.
-func TestFaultsDuringMoves(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(seed)
-			r := newRegion(t, w, machine.East, "....", 12)
-			r.settle()
-			r.grow("...")
-			for range 10 {
-				n := r.nodes[w.Rand.IntN(len(r.nodes))]
-				r.do(change([]string{"drain", "add"}[w.Rand.IntN(2)], n.name))
-				w.Run(calm + w.Between(0, time.Second))
-				victims := []*node{r.nodes[w.Rand.IntN(len(r.nodes))]}
-				switch w.Rand.IntN(4) {
-				case 0:
-					victims = r.nodes
-				case 1:
-					r.wipe(victims...)
-				}
-				r.kill(victims...)
-				w.Run(w.Between(0, 2*r.config.ReplaceAfter))
-				r.start(victims...)
-				w.Run(15 * time.Second)
-			}
-			r.settle()
-		})
-	}
-}

@@ -48,13 +48,14 @@ var (
 
 // Service is the directory as one node has it. Its methods run on the loop unless they say otherwise.
 type Service struct {
-	m        machine.Machine
-	config   Config
-	name     string
-	founders *chart // only members
-	host     *replica.Host
-	started  machine.Instant
-	watchers []func()
+	m          machine.Machine
+	config     Config
+	name       string
+	founders   *chart // only members
+	firstSeats []string
+	host       *replica.Host
+	started    machine.Instant
+	watchers   []func()
 
 	near, far feed
 	view      atomic.Pointer[view]
@@ -82,8 +83,11 @@ func New(m machine.Machine, c Config) *Service {
 	for _, founder := range c.Founders {
 		name, address, _ := strings.Cut(founder, "=")
 		s.founders.Members = append(s.founders.Members, &member{Name: name, Peer: address})
+		s.firstSeats = append(s.firstSeats, name)
 	}
 	slices.SortFunc(s.founders.Members, byName)
+	slices.SortFunc(s.firstSeats, placement.Compare)
+	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
 	s.keeper = keeper{m: m, fs: c.FS, dir: c.Dir}
 	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
 	s.convener = convener{Service: s, answered: map[string]bool{}}
@@ -236,7 +240,7 @@ func (s *Service) receive(from machine.Sender, body []byte) {
 			s.steward.hello(from, m.Hello)
 			return
 		}
-		s.convener.overhear(from, m.Hello)
+		s.convener.overhear(from, m.Hello.Version)
 		s.hint(from.Peer)
 	case *directorypb.Message_Report:
 		if s.steward == nil || !s.steward.report(from, m.Report) {
@@ -261,8 +265,8 @@ func (s *Service) hint(to machine.Peer) {
 	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
 }
 
-func (s *Service) ask(to machine.Peer, version uint64) {
-	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Version: version}}})
+func (s *Service) ask(to machine.Peer, forChart bool) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Chart: forChart}}})
 }
 
 // liveLeader returns the leader's address if there is fresh evidence of one.
@@ -291,11 +295,7 @@ func (s *Service) seats() []string {
 	if g := findGroup(s.near.chart, uint32(replica.DirectoryGroup)); g != nil {
 		return g.Nodes
 	}
-	var founders []placement.Node
-	for _, m := range s.founders.Members {
-		founders = append(founders, placement.Node{Name: m.Name})
-	}
-	return placement.Mend(founders, nil)
+	return s.firstSeats
 }
 
 func (s *Service) send(to machine.Peer, m *directorypb.Message) {

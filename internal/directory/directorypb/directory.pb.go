@@ -1123,8 +1123,9 @@ func (x *Load) GetRequests() uint64 {
 
 // Ask asks any node what it remembers.
 type Ask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chart too, which is large.
+	Chart         bool `protobuf:"varint,1,opt,name=chart,proto3" json:"chart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,20 +1160,21 @@ func (*Ask) Descriptor() ([]byte, []int) {
 	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Ask) GetVersion() uint64 {
+func (x *Ask) GetChart() bool {
 	if x != nil {
-		return x.Version
+		return x.Chart
 	}
-	return 0
+	return false
 }
 
 type Tell struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if its version is above the asker's.
-	Chart  *Chart `protobuf:"bytes,1,opt,name=chart,proto3" json:"chart,omitempty"`
-	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Chart  *Chart                 `protobuf:"bytes,1,opt,name=chart,proto3" json:"chart,omitempty"`
+	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Of the teller's copy of the directory, if it has one.
-	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Of its chart.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1228,13 @@ func (x *Tell) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *Tell) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Exchange travels on TopicAtlas.
@@ -1684,13 +1693,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\tR\x06voters\"8\n" +
 	"\x04Load\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\x04R\brequests\"\x1f\n" +
-	"\x03Ask\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"g\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"\x1b\n" +
+	"\x03Ask\x12\x14\n" +
+	"\x05chart\x18\x01 \x01(\bR\x05chart\"\x81\x01\n" +
 	"\x04Tell\x12/\n" +
 	"\x05chart\x18\x01 \x01(\v2\x19.homeport.directory.ChartR\x05chart\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\x93\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x93\x01\n" +
 	"\bExchange\x12\x17\n" +
 	"\x04pull\x18\x01 \x01(\x06H\x00R\x04pull\x88\x01\x01\x121\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x19.homeport.directory.DeltaR\x06deltas\x12\x18\n" +
