@@ -47,8 +47,8 @@ type Host struct {
 
 	now          ticks
 	vouchedUntil ticks
-	sending      int // snapshots
-	receiving    int
+	sending      []*outgoing
+	receiving    int // snapshots
 
 	unready  atomic.Int64
 	pressure atomic.Pointer[Pressure]
@@ -158,8 +158,8 @@ func (h *Host) Close() error {
 		p.flush()
 		p.pulse()
 	}
-	for _, g := range h.sorted {
-		g.endTransfers()
+	for len(h.sending) > 0 {
+		h.endTransfer(h.sending[0])
 	}
 	return errors.Join(h.closeDisk(), h.folder.close())
 }

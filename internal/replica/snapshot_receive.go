@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
@@ -47,9 +48,12 @@ func (g *Group) sendReceipt(to *peer, id uint64, verdict replicapb.Receipt_Verdi
 }
 
 // judge decides on an offer, when it arrives and again just before it is installed.
-func (g *Group) judge(o *replicapb.Offer) replicapb.Receipt_Verdict {
+func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Receipt_Verdict {
 	switch {
 	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
+		return replicapb.Receipt_REFUSED
+	case o.Seed && g.votesUnderAnother(from):
+		// The group has moved here, and the sender and its quorum are back from disks older than that.
 		return replicapb.Receipt_REFUSED
 	case o.Seed && g.seededIn != o.Term:
 		return replicapb.Receipt_MORE
@@ -62,12 +66,16 @@ func (g *Group) judge(o *replicapb.Offer) replicapb.Receipt_Verdict {
 	return replicapb.Receipt_MORE
 }
 
+func (g *Group) votesUnderAnother(than *peer) bool {
+	return slices.Contains(g.roster().GetVoters(), g.host.name) && (g.lead != nil || g.leader != nil && g.leader != than)
+}
+
 func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 	h := g.host
 	if !g.followEra(offer.Era) {
 		return
 	}
-	verdict := g.judge(offer)
+	verdict := g.judge(from, offer)
 	if verdict == replicapb.Receipt_MORE {
 		g.abortIncoming()
 		if h.receiving >= transfersAtOnce {
@@ -114,7 +122,7 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 // does the second.
 func (g *Group) install(in *incoming) {
 	h := g.host
-	if verdict := g.judge(in.offer); verdict != replicapb.Receipt_MORE {
+	if verdict := g.judge(in.from, in.offer); verdict != replicapb.Receipt_MORE {
 		g.abortIncoming()
 		g.sendReceipt(in.from, in.id, verdict)
 		return
@@ -157,13 +165,6 @@ func (g *Group) abortIncoming() {
 	g.host.receiving--
 	if !in.writing {
 		g.host.discard(in.tables)
-	}
-}
-
-func (g *Group) endTransfers() {
-	g.abortIncoming()
-	if g.lead != nil {
-		g.endOutgoing()
 	}
 }
 

@@ -2,10 +2,11 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -44,12 +45,12 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 	}
 	seed := g.unseeded(node)
 	needed := seed && g.status.Leading || !seed && progress.Next <= g.log.head.BaseIndex
-	if !needed || h.now < f.offerAt || h.sending >= transfersAtOnce {
+	if !needed || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
 		return
 	}
 	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: g.id.Prefix(), deadline: h.now + transferTimeout}
 	f.outgoing = o
-	h.sending++
+	h.sending = append(h.sending, o)
 	if !seed {
 		g.offer(f, o)
 		return
@@ -127,7 +128,7 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 	}, func(err error) {
 		o.reading = false
 		if f.outgoing != o {
-			o.close()
+			g.host.endTransfer(o)
 		} else if g.survives(err, "reading a snapshot") {
 			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
 			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
@@ -153,7 +154,7 @@ func readChunk(view *pebble.Snapshot, from, end []byte, size int) (compressed, n
 		}
 		pairs = appendBytesField(appendBytesField(pairs, it.Key()), value)
 	}
-	return s2.Encode(nil, pairs), next, it.Close()
+	return snappy.Encode(nil, pairs), next, it.Close()
 }
 
 func (g *Group) abortOutgoing(f *follower) {
@@ -162,9 +163,8 @@ func (g *Group) abortOutgoing(f *follower) {
 		return
 	}
 	f.outgoing, f.offerAt, f.needs = nil, g.host.now+offerEvery, 0
-	g.host.sending--
-	if !o.reading || g.host.closed {
-		o.close()
+	if !o.reading {
+		g.host.endTransfer(o)
 	}
 }
 
@@ -174,7 +174,8 @@ func (g *Group) endOutgoing() {
 	}
 }
 
-func (o *outgoing) close() {
+func (h *Host) endTransfer(o *outgoing) {
+	h.sending = slices.DeleteFunc(h.sending, func(other *outgoing) bool { return other == o })
 	if o.view != nil {
 		_ = o.view.Close() // fails only if it is closed twice
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/replica/replicapb"
@@ -38,10 +38,10 @@ func (h *Host) newTables(id GroupID, applied *replicapb.Applied) *tables {
 }
 
 func (t *tables) add(chunk *replicapb.Chunk) error {
-	if size, err := s2.DecodedLen(chunk.Pairs); err != nil || size > limits.MessageBytes {
+	if size, err := snappy.DecodedLen(chunk.Pairs); err != nil || size > limits.MessageBytes {
 		return errBadChunk
 	}
-	pairs, err := s2.Decode(nil, chunk.Pairs)
+	pairs, err := snappy.Decode(nil, chunk.Pairs)
 	if err != nil {
 		return err
 	}

@@ -769,7 +769,7 @@ func (x *Offer) GetSeed() bool {
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Compressed with S2: length, key, length, value, and so on.
+	// Compressed with Snappy: length, key, length, value, and so on.
 	Pairs         []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	Last          bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
