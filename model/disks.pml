@@ -1,6 +1,7 @@
 // One Raft group of three, whose copies restart, one of them from an old or an empty disk.
 //
-// Promise: no term has two leaders, and what was committed is never replaced.
+// Promise: no term has two leaders, what was committed is never replaced, and a copy that answers
+// clients has all that was committed before it started. The code is in internal/replica.
 //
 // A leader writes one entry, so a log is a set of terms, and the better of two logs is the greater
 // number. Votes and acknowledgements are counted at any time after they were given, even once the
@@ -14,14 +15,13 @@
 
 mtype:rule = {
 	hold_votes,      // a copy that has just started neither votes nor campaigns
-	hold_acks,       // nor does it answer a leader, until that leader is confirmed
-	confirm_without, // the leader is confirmed by the other copy, after the start
-	whole_log,       // caught up means the leader's last entry, not the last committed
-	compare_all,     // with no leader, it compares with every other voter
+	hold_acks,       // nor does it answer a leader
+	compare_all,     // until it has compared with every other voter
 	adopt_term,      // it adopts the highest term seen
 	spent_vote,      // and takes its vote in that term as spent
 	floor_votes,     // it votes only for a log as good as the best seen
-	floor_campaign   // which holds for its vote for itself too
+	floor_campaign,  // which holds for its vote for itself too
+	floor_answers    // and it answers clients only once it has that much
 }
 
 mtype:role = { follower, candidate, leader }
@@ -30,8 +30,7 @@ typedef Copy {
 	byte term; bool voted; byte log; // on disk
 	mtype:role is = follower;
 	bool elected;                    // another copy has voted for this candidate
-	bool suspect;                    // it has started, and not yet recovered
-	byte trusted, target;            // the term of a leader confirmed without it, and what it must get from it
+	bool suspect;                    // it has started, and not yet compared
 	byte compared, floor;            // whom it has compared with, and the best log seen
 }
 
@@ -40,6 +39,7 @@ byte written[TERMS + 1];             // each term's leader's log
 byte acked;                          // the terms whose entry a follower has acknowledged
 byte committed;
 byte restarts;
+byte owed;                           // what was committed when the unlucky copy last started
 byte oldTerm, oldLog; bool oldVoted; // an earlier state of the unlucky disk, at first empty
 bool saved, restored;
 
@@ -52,15 +52,11 @@ bool saved, restored;
 
 #define follow(t) me.voted = me.voted && me.term >= t; me.term = Max(me.term, t); me.is = follower; me.elected = false
 
-inline recovered() {
-	me.suspect = false; me.trusted = 0; me.target = 0; me.compared = 0;
-	me.voted = me.voted || Keeps(spent_vote)
-}
-
 inline restart() {
 	restarts++;
 	me.is = follower; me.elected = false;
-	me.suspect = true; me.trusted = 0; me.target = 0; me.compared = 0; me.floor = 0
+	me.suspect = true; me.compared = 0; me.floor = 0;
+	owed = (_pid == UNLUCKY -> committed : owed)
 }
 
 inline vote(N) {
@@ -77,20 +73,10 @@ inline vote(N) {
 inline append(T) {
 	d_step {
 		written[T] != 0 && T >= me.term && !(me.is == leader && me.term == T) &&
-		Needs(hold_acks, !me.suspect || me.trusted == T) ->
+		Needs(hold_acks, !me.suspect) ->
 		follow(T);
 		me.log = written[T]; acked = acked | Bit(T);
 		printf("%d acknowledges the entry of term %d\n", _pid, T)
-	}
-}
-
-inline confirm(N) {
-	d_step {
-		me.suspect && copy[Other(N)].is == leader &&
-		Needs(confirm_without, !copy[Third(N)].suspect && copy[Third(N)].term == TermOf(N)) ->
-		me.trusted = TermOf(N);
-		me.target = copy[Other(N)].log & (Keeps(whole_log) -> 255 : committed);
-		printf("%d learns that leader %d is confirmed\n", _pid, Other(N))
 	}
 }
 
@@ -131,20 +117,18 @@ active [3] proctype replica() {
 		committed = Max(committed, me.log)
 	}
 
-	// Recovery, from a leader or by comparing.
-	:: confirm(1)
-	:: confirm(2)
-	:: d_step {
-		me.trusted != 0 && (me.log & me.target) == me.target ->
-		follow(me.trusted); recovered();
-		printf("%d has caught up\n", _pid)
-	}
+	// Recovery.
 	:: compare(1)
 	:: compare(2)
 	:: d_step {
 		me.compared != 0 && Needs(compare_all, me.compared == (Bit(1) | Bit(2))) ->
-		recovered();
+		me.suspect = false; me.compared = 0; me.voted = me.voted || Keeps(spent_vote);
 		printf("%d has compared enough\n", _pid)
+	}
+	:: d_step {
+		_pid == UNLUCKY && !me.suspect && Needs(floor_answers, me.log >= me.floor) && !Extends(me.log, owed) ->
+		printf("%d answers a client with less than before\n", _pid);
+		assert(false)
 	}
 
 	// Faults.

@@ -1,0 +1,152 @@
+// A shard that comes back from old or empty disks, or that needs what the other has trimmed: its
+// wait, the meeting of the two accounts, the surrender, the salvage and the seed. All that log.pml
+// has may happen meanwhile, within smaller bounds.
+//
+// Promise: as in log.pml, except that a write may be lost, and its token then says so. That may
+// happen only to a write of East's old disks that West never had, or gave up in a re-seed of its own,
+// or to one whose entry was trimmed past the budget.
+
+#include "rules.h"
+
+#define WRITES    2
+#define MOVES     1
+#define TAKEOVERS 1
+#define LOSSES    (restored || trimmed)
+
+mtype:rule = {
+	restart_waits,     // a shard that restarted as a whole waits for the other to confirm it
+	new_incarnation,   // and starts a new incarnation of its log
+	token_incarnation, // a token names the incarnation
+	compare_logs,      // it is confirmed only if it has all that the other has of its log
+	compare_ruler,     // a deposed shard is re-seeded if the ruler lacks what it has of the ruler's log
+	undo_floor,        // or if it can no longer undo back to the cut
+	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
+	salvage_first,     // it hands over what it holds past the cut before it is wiped
+	log_salvage,       // which leaves an entry in the ruler's log
+	keep_salvage       // that no rejoin may undo
+}
+mtype:rule = { unborn_owner, take_unborn, batch_term, fence, inbox_waits, newest_first, undo_handovers, sound_takeover, raise }
+
+bool copied, restored, trimmed, westReseeded;
+byte forgotten;      // the writes of its own that East's disks no longer have
+byte gone;           // the writes that may be lost
+byte incarnations;
+
+#define MayBeLost(w)   (Has(gone, w) || Has(forgotten, w) && westReseeded)
+#define EpochIsPast(w) true
+
+#include "shard.h"
+
+#define NextRound(term, r) ((term) - (term) % 2 + 2 + (r == EAST))
+#define Reseeding(s)       (s.phase == salvaging || s.phase == seeding)
+#define Lacks              (Keeps(compare_logs) && !Extends(me.outbox, twin.inbox) || me.inbox.end < twin.outbox.trimmed)
+#define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks)
+#define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
+
+// Account.Meet, of internal/ownership.
+mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver }
+
+#define Confirm     (me.waiting && !Reseeding(me) -> confirm : carryOn)
+#define SurrenderTo (me.phase == surrendered && me.surrenderedTo == twin.term -> carryOn : surrender)
+#define MeetSurrender ( \
+	me.phase == undoing -> carryOn : ( \
+	me.hollow || me.phase == surrendered && !Outranks -> SurrenderTo : ( \
+	twin.surrenderedTo == me.term -> mustTakeOver : carryOn)))
+#define MeetRuler ( \
+	twin.term > me.term && Intact && !me.hollow && Needs(compare_ruler, Extends(twin.outbox, me.inbox)) && \
+	Needs(undo_floor, twin.cut >= me.undoFloor) && Needs(keep_salvage, twin.cut >= me.salvagedAt) -> mustRejoin : ( \
+	twin.term == me.term && (Reseeding(me) || Intact && me.cut == twin.cut) -> Confirm : reseed))
+#define Meet ( \
+	twin.phase == surrendered -> MeetSurrender : ( \
+	twin.term >= me.term && CutOpen(twin, 1 - _pid) -> MeetRuler : ( \
+	me.phase == surrendered -> SurrenderTo : ( \
+	twin.term > me.term || twin.term == me.term && (Reseeding(me) || !Reseeding(twin) && Lacks) -> surrender : Confirm))))
+
+#define giveUp(p) me.hollow = me.hollow || me.phase == undoing; me.phase = p
+
+#define Seeds(r, ruler, s) (s.term == ruler.term && CutOpen(ruler, r) && Readable(ruler))
+#define Salvaging          (Seeds(_pid, me, twin) && twin.phase == salvaging)
+
+// The writes that the twin's outbox still holds, and that this shard has neither applied nor filed.
+#define Left(w) (w < written && token[w].origin != _pid && token[w].offset > twin.outbox.trimmed && \
+	HasEntry(twin.outbox, token[w].incarnation, token[w].offset) && twin.outbox.at[token[w].offset].id == w && \
+	!Has(me.marked, w) && !HasEntry(me.inbox, token[w].incarnation, token[w].offset) -> Bit(w) : 0)
+#define Unsalvaged (Left(0) | Left(1))
+
+active [2] proctype region() {
+	byte i, j;
+	do
+	:: clients()
+	:: receive(twin)
+	:: undoStep()
+	:: read()
+	:: d_step {
+		Writable && Head(me.outbox).incarnation != me.incarnation ->
+		append(MARK); printf("%d announces its incarnation\n", _pid)
+	}
+	:: d_step {
+		Meet != carryOn && Needs(undo_first, me.phase != undoing || Meet == mustRejoin || Meet == confirm) ->
+		i = Meet;
+		if
+		:: i == confirm      -> me.waiting = false; me.hollow = false; printf("%d is confirmed\n", _pid)
+		:: i == mustRejoin   -> rejoin(twin); printf("%d rejoins\n", _pid)
+		:: i == reseed       -> giveUp(salvaging); me.term = twin.term; me.cut = twin.cut; printf("%d must be re-seeded\n", _pid)
+		:: i == surrender    -> giveUp(surrendered); me.surrenderedTo = twin.term; printf("%d surrenders\n", _pid)
+		:: i == mustTakeOver ->
+			j = Max(me.term, twin.term); takeOver(NextRound(j, _pid));
+			printf("%d takes the shard over, with the cut at %d\n", _pid, me.cut)
+		fi;
+		i = 0; j = 0
+	}
+	:: d_step {
+		Salvaging && Unsalvaged != 0 ->
+		j = Unsalvaged; assert((me.ledger & j) == 0);
+		me.ledger = me.ledger | j; me.marked = me.marked | j; j = 0;
+		if
+		:: Keeps(log_salvage) -> append(MARK)
+		:: else
+		fi;
+		me.salvagedAt = me.outbox.end;
+		printf("%d files what the other still holds past the cut\n", _pid)
+	}
+	:: d_step {
+		Salvaging && Needs(salvage_first, Unsalvaged == 0) ->
+		twin.phase = seeding; twin.hollow = true; twin.salvagedAt = 0; wipe(twin.outbox); wipe(twin.inbox);
+		westReseeded = westReseeded || _pid == EAST;
+		printf("%d wipes the other\n", _pid)
+	}
+	:: d_step {
+		Seeds(1 - _pid, twin, me) && me.phase == seeding ->
+		copyLog(me.outbox, twin.inbox); copyLog(me.inbox, twin.outbox); copyRecords(me, twin);
+		me.phase = sound; me.waiting = false; me.hollow = false; me.undoFloor = me.outbox.end;
+		incarnations++; me.incarnation = incarnations; append(MARK);
+		printf("%d adopts the ruler's snapshot\n", _pid)
+	}
+
+	// Trimming, behind what the other region has or, past the budget, all that a deposed region lacks.
+	:: d_step {
+		!calm && !trimmed && Readable(me) && (CutOpen(me, _pid) || twin.term == me.term && Extends(me.outbox, twin.inbox)) ->
+		trimmed = true; me.undoFloor = (CutOpen(me, _pid) -> me.outbox.end : twin.inbox.end);
+		if
+		:: CutOpen(me, _pid) -> me.outbox.trimmed = me.undoFloor; gone = gone | me.writes & ~twin.writes
+		:: else
+		fi;
+		printf("%d drops what it kept through entry %d\n", _pid, me.undoFloor)
+	}
+
+	// East's disks go back. Without a copy, they go back to nothing.
+	:: d_step { _pid == EAST && !calm && !copied && !restored -> copied = true; copyShard(shard[OLD], me); printf("East's disks are copied\n") }
+	:: d_step {
+		_pid == EAST && !calm && !restored && twin.phase != seeding ->
+		restored = true; shard[OLD].hollow = shard[OLD].hollow || !copied;
+		copyShard(me, shard[OLD]);
+		for (i : 0 .. written - 1) { forgotten = forgotten | (token[i].origin == EAST && !Has(me.writes | me.ledger, i) -> Bit(i) : 0) }; i = 0;
+		gone = gone | (Bit(written) - 1) & ~(me.writes | me.ledger | twin.writes | twin.ledger);
+		me.waiting = Keeps(restart_waits) || me.hollow;
+		incarnations++; me.incarnation = (Keeps(new_incarnation) -> incarnations : me.incarnation);
+		printf("East restarts from old or empty disks\n")
+	}
+	:: d_step { !calm -> calm = true }
+	:: atRest()
+	od
+}
