@@ -52,7 +52,7 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		handlers: map[machine.Topic]func(machine.Sender, []byte){},
 		arrivals: map[connection]time.Duration{},
 	}
-	m.log = slog.New(stamper{world: w}).With("node", name)
+	m.log = w.Log().With("node", name)
 	w.machines[at] = m
 	return m
 }

@@ -48,6 +48,9 @@ func NewWorld(seed uint64) *World {
 // Now returns the true time since the world began.
 func (w *World) Now() time.Duration { return w.now }
 
+// Log returns a logger for what happens outside any machine.
+func (w *World) Log() *slog.Logger { return slog.New(stamper{world: w}) }
+
 // Between draws a duration.
 func (w *World) Between(least, most time.Duration) time.Duration {
 	return least + time.Duration(w.Rand.Int64N(int64(most-least)+1))
