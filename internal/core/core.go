@@ -17,11 +17,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// What the logs keep unless the Config says otherwise. The budget is three times what a node of a
-// full-size cluster adds in twenty minutes at peak.
+// What the logs keep unless the Config says otherwise. The budget, which counts entries before
+// compression, is over half as much again as a node of a full-size cluster adds in twenty minutes at peak.
 const (
 	DefaultLogRetention   = 5 * time.Minute
-	DefaultLogBudgetBytes = 3 << 30
+	DefaultLogBudgetBytes = 4 << 30
 )
 
 // Config is what the parts of a node are told. Each field is described where it is used.

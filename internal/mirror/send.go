@@ -138,6 +138,7 @@ func (s *stream) keep(appended [][]byte) {
 	for _, entry := range appended {
 		s.tail = append(s.tail, entry)
 		s.tailSize += len(entry)
+		s.grown += uint64(len(entry))
 	}
 	for s.tailSize > tailBytes {
 		s.dropTail(1)

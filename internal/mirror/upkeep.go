@@ -20,6 +20,7 @@ const (
 type upkeep struct {
 	tending bool
 	ticked  machine.Instant
+	grown   uint64 // bytes added to the outbox since then
 }
 
 func (s *stream) tend(standing lease.Standing) {
@@ -70,17 +71,10 @@ func (s *stream) tick() {
 	if lag := s.lag.at(now); lag > lostAfter {
 		tick.LagMs = uint64(lag.Milliseconds())
 	}
-	command := &shardpb.Command{Body: &shardpb.Command_Tick{Tick: tick}}
-	switch {
-	case a.CutOpen() && !s.heardWithin(lostAfter):
-		share := s.mirror.config.BudgetBytes / uint64(max(s.mirror.copies, 1))
-		s.tending = true
-		s.m.Go(func() { tick.Abandon = s.shard.OutboxBytes() > share }, func() {
-			if !s.ended {
-				s.propose(command)
-			}
-		})
-	case s.shard.Retains() || tick.LagMs != s.shard.State().LagMs:
-		s.propose(command)
+	if !s.heardWithin(lostAfter) {
+		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(s.mirror.copies, 1))
+	}
+	if s.grown = 0; s.shard.Retains() || tick.LagMs != s.shard.State().LagMs {
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Tick{Tick: tick}})
 	}
 }

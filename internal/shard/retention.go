@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"time"
 
 	"tidewell.dev/homeport/internal/ownership"
@@ -29,12 +28,16 @@ func (c *change) tick(t *shardpb.Tick) {
 		state.Milestones = state.Milestones[1:]
 	}
 
+	if state.OwedBytes += t.OwedBytes; t.Delivered > a.UndoFloor {
+		state.OwedBytes = 0
+	}
 	c.raiseUndoFloor(t.Delivered)
 	if oldest := state.Milestones[0]; expired(oldest) {
 		c.trim(c.here, min(oldest.OutboxEnd, a.UndoFloor))
 		c.trim(c.here.Other(), oldest.InboxEnd)
 	}
-	if t.Abandon && a.CutOpen() {
+	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {
+		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
 		c.raiseUndoFloor(a.Outbox.End)
 		c.trim(c.here, a.Outbox.End)
 	}
@@ -66,14 +69,4 @@ func (c *change) trim(origin pb.Region, through uint64) {
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
 	return retains(s.Account().Outbox) || retains(s.Account().Inbox)
-}
-
-// OutboxBytes estimates the disk that the outbox takes. It blocks, and is safe from any goroutine.
-func (s *Shard) OutboxBytes() (total uint64) {
-	s.look(func(*reading) {
-		entries, _ := s.group.Store().EstimateDiskUsage(s.keys.entry(s.region, 0), s.keys.entry(s.region, math.MaxUint64))
-		undo, _ := s.group.Store().EstimateDiskUsage(s.keys.table(tableUndo))
-		total = entries + undo
-	})
-	return total
 }

@@ -633,9 +633,10 @@ type Tick struct {
 	RetentionMs uint64                 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// How far the other region has the outbox.
 	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// The outbox is past its budget: leave a deposed region to be re-seeded.
-	Abandon       bool   `protobuf:"varint,5,opt,name=abandon,proto3" json:"abandon,omitempty"`
-	LagMs         uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
+	OwedBytes     uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	BudgetBytes   uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	LagMs         uint64 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,11 +699,18 @@ func (x *Tick) GetDelivered() uint64 {
 	return 0
 }
 
-func (x *Tick) GetAbandon() bool {
+func (x *Tick) GetOwedBytes() uint64 {
 	if x != nil {
-		return x.Abandon
+		return x.OwedBytes
 	}
-	return false
+	return 0
+}
+
+func (x *Tick) GetBudgetBytes() uint64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
 }
 
 func (x *Tick) GetLagMs() uint64 {
@@ -1662,10 +1670,12 @@ type State struct {
 	// As of the last tick, for the next leader to start from.
 	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// While it is re-seeded: where its outbox parts from the ruler's copy, what it is known to have lost, and the next piece.
-	Common        uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
-	Loss          *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
-	Snapshot      uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	NextPiece     uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
+	Common    uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
+	Loss      *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
+	Snapshot  uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	NextPiece uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
+	// What the outbox has grown by since the other region last took anything.
+	OwedBytes     uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1804,13 @@ func (x *State) GetSnapshot() uint64 {
 func (x *State) GetNextPiece() uint64 {
 	if x != nil {
 		return x.NextPiece
+	}
+	return 0
+}
+
+func (x *State) GetOwedBytes() uint64 {
+	if x != nil {
+		return x.OwedBytes
 	}
 	return 0
 }
@@ -2036,15 +2053,17 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xab\x01\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xd3\x01\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x12\x1c\n" +
-	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x18\n" +
-	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x15\n" +
-	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\"K\n" +
+	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x1d\n" +
+	"\n" +
+	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
+	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12\x15\n" +
+	"\x06lag_ms\x18\a \x01(\x04R\x05lagMs\"K\n" +
 	"\x04Meet\x12/\n" +
 	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\")\n" +
@@ -2119,7 +2138,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xb4\x04\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xd3\x04\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2138,7 +2157,9 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
 	"\bsnapshot\x18\r \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"next_piece\x18\x0e \x01(\x04R\tnextPiece\"\x9c\x01\n" +
+	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1d\n" +
+	"\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

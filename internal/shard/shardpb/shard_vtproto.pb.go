@@ -269,7 +269,8 @@ func (m *Tick) CloneVT() *Tick {
 	r.ElapsedMs = m.ElapsedMs
 	r.RetentionMs = m.RetentionMs
 	r.Delivered = m.Delivered
-	r.Abandon = m.Abandon
+	r.OwedBytes = m.OwedBytes
+	r.BudgetBytes = m.BudgetBytes
 	r.LagMs = m.LagMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -635,6 +636,7 @@ func (m *State) CloneVT() *State {
 	r.Common = m.Common
 	r.Snapshot = m.Snapshot
 	r.NextPiece = m.NextPiece
+	r.OwedBytes = m.OwedBytes
 	if rhs := m.Account; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
 			r.Account = vtpb.CloneVT()
@@ -1377,15 +1379,15 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.LagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
 		i--
+		dAtA[i] = 0x38
+	}
+	if m.BudgetBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetBytes))
+		i--
 		dAtA[i] = 0x30
 	}
-	if m.Abandon {
-		i--
-		if m.Abandon {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.OwedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedBytes))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2272,6 +2274,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.NextPiece != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPiece))
 		i--
@@ -2890,8 +2899,11 @@ func (m *Tick) SizeVT() (n int) {
 	if m.Delivered != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Delivered))
 	}
-	if m.Abandon {
-		n += 2
+	if m.OwedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedBytes))
+	}
+	if m.BudgetBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetBytes))
 	}
 	if m.LagMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
@@ -3321,6 +3333,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.NextPiece != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPiece))
+	}
+	if m.OwedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4671,9 +4686,9 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Abandon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
 			}
-			var v int
+			m.OwedBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4683,13 +4698,31 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OwedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Abandon = bool(v != 0)
 		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetBytes", wireType)
+			}
+			m.BudgetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BudgetBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
 			}
@@ -7114,6 +7147,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
+			}
+			m.OwedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8821,9 +8873,9 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Abandon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
 			}
-			var v int
+			m.OwedBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8833,13 +8885,31 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OwedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Abandon = bool(v != 0)
 		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetBytes", wireType)
+			}
+			m.BudgetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BudgetBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
 			}
@@ -11285,6 +11355,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextPiece |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
+			}
+			m.OwedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,218 @@
+package core_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/sim"
+	"tidewell.dev/homeport/internal/witness"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const east, west = pb.East, pb.West
+
+// cluster is two regions of three whole nodes and a witness, for telling one story at a time.
+type cluster struct {
+	*testing.T
+	*sim.World
+	config core.Config
+	nodes  map[pb.Region][]*node
+	turn   int
+}
+
+type node struct {
+	name    string
+	peer    machine.Peer
+	disk    *vfs.MemFS
+	machine *sim.Machine
+	core    *core.Core
+}
+
+func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
+	t.Parallel()
+	c := &cluster{T: t, World: sim.NewWorld(1), nodes: map[pb.Region][]*node{}}
+	c.config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1 << 20, Shards: 2, Witness: "witness:1"}
+	for _, f := range configure {
+		f(&c.config)
+	}
+	if os.Getenv("SIM_LOG") != "" {
+		c.Logs = slog.NewTextHandler(t.Output(), nil)
+	}
+	if c.config.Witness != "" {
+		witness.New(c.World.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0))
+	}
+	for _, region := range []pb.Region{east, west} {
+		for i := range 3 {
+			name := fmt.Sprintf("%s-%d", region.Name(), i)
+			c.nodes[region] = append(c.nodes[region], &node{name: name, peer: machine.Peer{Site: machine.Site(region), Address: name + ":1"}, disk: vfs.NewCrashableMem()})
+		}
+	}
+	c.start(east)
+	c.start(west)
+	t.Cleanup(func() {
+		c.kill(east)
+		c.kill(west)
+	})
+	c.converge()
+	return c
+}
+
+func (c *cluster) start(region pb.Region) {
+	config := c.config
+	for i, n := range c.nodes[region] {
+		config.Founders = append(config.Founders, n.name+"="+n.peer.Address)
+		config.Far = append(config.Far, c.nodes[region.Other()][i].peer.Address)
+	}
+	for _, n := range c.nodes[region] {
+		var err error
+		config.FS, n.machine = n.disk, c.World.Start(n.name, n.peer, 0)
+		if n.core, err = core.Start(n.machine, config); err != nil {
+			c.Fatal(err)
+		}
+	}
+}
+
+// disks returns what a power loss would leave of a region's disks now.
+func (c *cluster) disks(region pb.Region) (disks []*vfs.MemFS) {
+	for _, n := range c.nodes[region] {
+		disks = append(disks, n.disk.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(1, 1))}))
+	}
+	return disks
+}
+
+func (c *cluster) kill(region pb.Region) {
+	disks := c.disks(region)
+	for i, n := range c.nodes[region] {
+		if !n.machine.Dead() {
+			n.machine.Kill()
+			_ = n.core.Close()
+			n.disk = disks[i]
+		}
+	}
+}
+
+// restartWith restarts a region from other disks, or from empty ones.
+func (c *cluster) restartWith(region pb.Region, disks []*vfs.MemFS) {
+	c.kill(region)
+	for i, n := range c.nodes[region] {
+		if n.disk = vfs.NewCrashableMem(); disks != nil {
+			n.disk = disks[i]
+		}
+	}
+	c.start(region)
+}
+
+func (c *cluster) cut() {
+	c.Blocked = func(from, to machine.Peer) bool {
+		return from.Site != to.Site && from.Site != machine.Witness && to.Site != machine.Witness
+	}
+	c.World.Run(2500 * time.Millisecond)
+}
+
+func (c *cluster) heal() { c.Blocked = nil }
+
+// do sends a request to each of a region's nodes in turn.
+func (c *cluster) do(region pb.Region, request *pb.Request) (response *pb.Response) {
+	c.Helper()
+	c.turn++
+	c.nodes[region][c.turn%3].core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r })
+	if !c.RunUntil(time.Minute, func() bool { return response != nil }) {
+		c.Fatalf("no answer to %v", request)
+	}
+	return response
+}
+
+func (c *cluster) must(region pb.Region, request *pb.Request) *pb.Response {
+	c.Helper()
+	return c.expect(pb.Code_CODE_UNSPECIFIED, region, request)
+}
+
+func (c *cluster) expect(code pb.Code, region pb.Region, request *pb.Request) *pb.Response {
+	c.Helper()
+	response := c.do(region, request)
+	if response.GetError().GetCode() != code {
+		c.Fatalf("%s answered %v\nwith %v\nwant %v", region.Name(), request, response, code)
+	}
+	return response
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.Helper()
+	for end := c.Now() + 2*time.Minute; !done(); c.World.Run(200 * time.Millisecond) {
+		if c.Now() > end {
+			c.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func (c *cluster) status(region pb.Region) *pb.StatusResponse {
+	return c.must(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}).GetStatus()
+}
+
+func (c *cluster) atRest(region pb.Region) bool {
+	s := c.status(region)
+	for _, shard := range s.Shards {
+		if !shard.Settled {
+			return false
+		}
+	}
+	return s.State == "serving" && s.ShardsSilent == 0 && s.Link.Up && s.Link.BacklogEvents == 0 && !s.Deposed.Valid()
+}
+
+// converge waits until nothing is left to exchange, and demands that the regions are then the same.
+func (c *cluster) converge() {
+	c.Helper()
+	c.eventually("both regions at rest", func() bool { return c.atRest(east) && c.atRest(west) && c.atRest(east) })
+	digest := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}}
+	if a, b := c.must(east, digest).GetDigest(), c.must(west, digest).GetDigest(); a.Digest != b.Digest {
+		c.Fatalf("east has %v, west has %v", a, b)
+	}
+}
+
+func (c *cluster) create(name string, home pb.Region) {
+	c.Helper()
+	c.must(home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}}})
+	c.converge()
+}
+
+func (c *cluster) tenant(region pb.Region, name string) *pb.Tenant {
+	return c.do(region, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}}).GetTenant()
+}
+
+func (c *cluster) awaitOwner(name string, owner pb.Region) {
+	c.Helper()
+	c.eventually(owner.Name()+" owns "+name, func() bool { return c.tenant(owner, name).GetOwner() == owner })
+}
+
+func (c *cluster) ledger(region pb.Region) []*pb.StrandedWrite {
+	return c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Limit: 1000}}}).GetListStranded().Items
+}
+
+func (c *cluster) takeovers(region pb.Region) []*pb.Takeover {
+	return c.must(region, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}).GetListTakeovers().Items
+}
+
+func put(tenant, key, value, idempotencyKey string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+		Tenant: tenant, Ops: []*pb.Op{{Key: key, Value: []byte(value)}}, IdempotencyKey: idempotencyKey,
+	}}}
+}
+
+func get(tenant, key, after string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
+}
+
+func equal[T comparable](c *cluster, what string, got, want T) {
+	c.Helper()
+	if got != want {
+		c.Fatalf("%s is %v, want %v", what, got, want)
+	}
+}
