@@ -169,3 +169,27 @@ func TestLastingLoadMovesShardsAndABurstDoesNot(t *testing.T) {
 	r.settle()
 	r.expectCopies(4, 4, 4, 8, 8, 8)
 }
+
+func TestAShardMovesOneNodeAtATime(t *testing.T) {
+	r := settledRegion(t, "...", 12)
+	r.grow("...")
+	// The new nodes report promptly and copy slowly.
+	steward, delay := r.leader(), r.world.Delay
+	r.world.Delay = func(from, to machine.Peer) time.Duration {
+		if to.Address > "east-3" {
+			return 200 * time.Millisecond
+		}
+		return delay(from, to)
+	}
+	r.await(5*time.Minute, "the region settles", func() error {
+		for _, n := range r.nodes {
+			for _, c := range n.host.Copies() {
+				if g := findGroup(steward.state.chart, uint32(c.ID)); c.Status.Leading && len(without(g.Nodes, c.Voters)) > 1 {
+					t.Fatalf("shard %d is placed on %v while its voters are %v", c.ID, g.Nodes, c.Voters)
+				}
+			}
+		}
+		return r.settled()
+	})
+	r.expectCopies(6, 6, 6, 6, 6, 6)
+}

@@ -171,3 +171,59 @@ func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
 	r.awaitState(paused, "up")
 	r.settle()
 }
+func TestAForgottenMoveDoesNotFormTheShardAgain(t *testing.T) {
+	r := settledRegion(t, ".........", 6)
+	seated, source, destination := r.nodes[:3], r.nodes[3:6], r.nodes[6:]
+	order := func(what string, nodes []*node) {
+		for _, n := range nodes {
+			r.must(change(what, n.name))
+		}
+	}
+	order("drain", destination)
+	r.settle()
+	old := []*vfs.MemFS{seated[0].crashed(), seated[1].crashed(), seated[2].crashed()}
+	order("add", destination)
+	order("drain", source)
+	r.settle()
+
+	// All that is up now believes the shards to be on nodes that are up, and empty.
+	r.kill(r.nodes...)
+	r.wipe(source...)
+	for i, n := range seated {
+		n.disk = old[i]
+	}
+	r.start(r.nodes[:6]...)
+	r.world.Run(3 * r.config.ReplaceAfter)
+	r.start(destination...)
+	r.awaitState(destination[2], "up")
+	r.settle()
+}
+
+func TestAChartFromDiskPlacesNothing(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	cell := r.nodes[3:]
+	for _, n := range cell {
+		if err := n.disk.RemoveAll("data/copies"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.start(cell...)
+	r.world.Run(time.Minute)
+	if n := cell[0]; n.Near() == nil || len(n.host.Copies()) != 0 {
+		t.Errorf("it has the atlas %v and the copies %v", n.Near(), n.host.Copies())
+	}
+}
+
+func TestPowerFailsWhileTheRegionForms(t *testing.T) {
+	for after := silence(3); after < silence(3)+time.Second; after += 7 * time.Millisecond {
+		r := newRegion(t, newWorld(uint64(after)), machine.East, "...", 1)
+		r.world.Run(after)
+		r.kill(r.nodes...)
+		clear(r.formed)
+		r.start(r.nodes...)
+		r.settle()
+		r.kill(r.nodes...)
+	}
+}
