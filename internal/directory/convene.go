@@ -15,13 +15,29 @@ import (
 // that lives on elsewhere, so the convener first asks the region.
 type convener struct {
 	*Service
+	placed    bool
 	answered  map[string]bool // knows of no leader, and of no later chart
 	asking    pacer
 	learning  pacer
 	reminding pacer
 }
 
-func (c *convener) needed() bool { return c.state == nil && !c.agent.informed() }
+func (c *convener) needed() bool { return !c.placed && !c.agent.informed() && len(c.voters()) == 0 }
+
+// voters returns those that this node's copy of the directory knows of: none if it is empty or absent.
+func (c *convener) voters() []string {
+	for _, r := range c.host.Copies() {
+		if r.ID == replica.DirectoryGroup {
+			return r.Voters
+		}
+	}
+	return nil
+}
+
+func (c *convener) place(nodes []string) {
+	c.placed = true
+	c.host.Place(replica.DirectoryGroup, nodes)
+}
 
 func (c *convener) tick() {
 	if !c.needed() {
@@ -49,7 +65,7 @@ func (c *convener) tick() {
 	}
 	if len(silent) <= tolerated && c.heardAll() {
 		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
-		c.host.Place(replica.DirectoryGroup, seats)
+		c.place(seats)
 		return
 	}
 	if c.asking.due(now, beat(len(known))/2) {
@@ -71,15 +87,9 @@ func (c *convener) overhear(from machine.Sender, version uint64) {
 }
 
 func (c *convener) tell(to machine.Sender, ask *directorypb.Ask) {
-	t := &directorypb.Tell{Leader: c.liveLeader(), Version: c.near.chart.Version}
+	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: c.voters(), Version: c.near.chart.Version}
 	if ask.Chart {
 		t.Chart = c.near.chart
-	}
-	if c.state != nil {
-		copies := c.host.Copies()
-		if at := slices.IndexFunc(copies, func(r replica.CopyReport) bool { return r.ID == replica.DirectoryGroup }); at >= 0 {
-			t.Voters = copies[at].Voters
-		}
 	}
 	c.send(to.Peer, &directorypb.Message{Body: &directorypb.Message_Tell{Tell: t}})
 }
@@ -99,6 +109,6 @@ func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
 		c.agent.hello(c.peer(t.Leader))
 	case slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name):
 		// The teller's copy is not empty, so this cannot form a group; and it may need this node to find a leader.
-		c.host.Place(replica.DirectoryGroup, t.Voters)
+		c.place(t.Voters)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/placement"
@@ -123,8 +124,10 @@ func (st *steward) canSpare(m *member, groups []*group) error {
 			m.Name, others, placement.Copies)
 	}
 	for _, g := range groups {
-		if !st.sighting(g.Id).copy.GetLeading() {
-			return pb.Errorf(pb.Code_CODE_CONFLICT, "shard %d, on %v, has no leader, so its copies cannot be moved: start those nodes first", g.Id, g.Nodes)
+		voters := st.likelyHolders(g)
+		if down := slices.DeleteFunc(slices.Clone(voters), st.up); 2*len(down) >= len(voters) {
+			return pb.Errorf(pb.Code_CODE_CONFLICT, "shard %d has no leader while %s are down, so its copies cannot be moved: start those nodes first",
+				g.Id, strings.Join(down, " and "))
 		}
 	}
 	return nil
