@@ -57,6 +57,13 @@ func (r *route) send(f frame) {
 	signal(r.wake)
 }
 
+// open has the route connect though it has nothing to send.
+func (r *route) open() {
+	if r.current() == nil {
+		signal(r.wake)
+	}
+}
+
 func (r *route) run() {
 	// Closing the connection is also what ends a write that is stuck.
 	context.AfterFunc(r.ctx, func() {
@@ -65,13 +72,22 @@ func (r *route) run() {
 		}
 	})
 	var frames []frame
-	for range r.wakings {
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.wake:
+		}
 		c := r.current()
 		if c == nil {
 			c = r.connect()
 		}
 		r.mutex.Lock()
 		frames, r.queue, r.queued = r.queue, frames[:0], 0
+		select {
+		case <-r.wake: // it was for these frames
+		default:
+		}
 		r.mutex.Unlock()
 
 		// A write that failed may have arrived in part, so it is never repeated.
@@ -80,23 +96,6 @@ func (r *route) run() {
 			r.transport.metrics.topic(f.topic).count(f, sent)
 		}
 		clear(frames)
-	}
-}
-
-// wakings yields each time that there is something to send, until the route ends.
-func (r *route) wakings(yield func() bool) {
-	for {
-		select {
-		case <-r.ctx.Done():
-			return
-		case <-r.wake:
-		}
-		r.mutex.Lock()
-		waiting := len(r.queue) > 0
-		r.mutex.Unlock()
-		if waiting && !yield() {
-			return
-		}
 	}
 }
 

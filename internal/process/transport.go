@@ -68,7 +68,14 @@ func (t *transport) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	case to == t.self.Peer:
 		t.loop.post(event{from: &t.self, topic: topic, body: body})
 	default:
-		t.route(routeKey{to, topic.Lane()}).send(frame{topic, body})
+		r := t.route(routeKey{to, topic.Lane()})
+		r.send(frame{topic, body})
+		// A connection over the link takes three round trips to open, which no client should wait
+		// for. So the lanes that clients wait on stay open wherever the mirror has a partner.
+		if topic == machine.TopicMirrorBeat && r.current() != nil {
+			t.route(routeKey{to, machine.TopicMirror.Lane()}).open()
+			t.route(routeKey{to, machine.TopicFarWrite.Lane()}).open()
+		}
 	}
 }
 

@@ -118,6 +118,14 @@ func TestIdleRoutesAreClosedAndComeBack(t *testing.T) {
 	b.reach(t, a, machine.TopicRaft)
 }
 
+func TestAMirrorsPartnerIsConnectedBeforeAClientNeedsIt(t *testing.T) {
+	a, b := start(t, "east-0", machine.East), start(t, "west-0", machine.West)
+	eventually(t, "heartbeats open the lane of far writes", func() bool {
+		a.send(b.self.Peer, machine.TopicMirrorBeat, "")
+		return b.route(routeKey{a.self.Peer, machine.TopicFarWrite.Lane()}).current() != nil
+	})
+}
+
 // A dead link leaves an attempt hanging for good. Traffic must not wait for that attempt.
 func TestAHungDialIsOvertaken(t *testing.T) {
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
