@@ -19,13 +19,7 @@ const (
 // checkCuts judges what the regions said and served during each cut that had no other fault near it.
 func (c *checker) checkCuts() {
 	for _, cut := range c.faults {
-		if cut.Kind != Cut || cut.End == 0 {
-			continue
-		}
-		disturbed := slices.ContainsFunc(c.faults, func(f *Fault) bool {
-			return f.Kind != Cut && f.overlaps(cut.Start-recoveryTime, cut.End)
-		})
-		if disturbed {
+		if cut.Kind != Cut || cut.End == 0 || c.disturbed(cut.Start-recoveryTime, cut.End) {
 			continue
 		}
 		for _, region := range regions {
@@ -39,6 +33,16 @@ func (c *checker) checkCuts() {
 			c.checkCutServes(cut, calls)
 		}
 	}
+}
+
+// disturbed reports whether anything but a cut was done to the cluster in that time. An order to
+// fail over counts, since it is meant to stop a region.
+func (c *checker) disturbed(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(f *Fault) bool { return f.Kind != Cut && f.overlaps(start, end) }) ||
+		slices.ContainsFunc(c.calls, func(call *Call) bool {
+			order := call.Request.GetFailover()
+			return order != nil && !order.DryRun && call.Code() != pb.Code_CODE_CONFLICT && call.End >= start && call.Start <= end
+		})
 }
 
 func (c *checker) checkCutReported(cut *Fault, calls []*Call) {

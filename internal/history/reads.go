@@ -95,6 +95,7 @@ func (r *reader) checkServed(call *Call) {
 		}
 		return
 	}
+	named := seq // what the read proves by itself, without trusting its node
 	for _, demand := range []struct {
 		rule    Rule
 		summary string
@@ -114,14 +115,16 @@ func (r *reader) checkServed(call *Call) {
 			}
 			return
 		}
+		if demand.rule == ruleToken {
+			named = seq
+		}
 	}
 	if r.mayShowLostWrites(call) {
 		return
 	}
-	shown := floor{r.trunk, seq, call}
-	r.byNode[call.Node] = append(r.byNode[call.Node], shown)
-	if token := tokenReturned(call); token != "" && seq > r.shown[token].seq {
-		r.shown[token] = shown
+	r.byNode[call.Node] = append(r.byNode[call.Node], floor{r.trunk, named, call})
+	if token := tokenReturned(call); token != "" && named > r.shown[token].seq {
+		r.shown[token] = floor{r.trunk, named, call}
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 const (
 	// patience is how long a call waits. It is above the time that a node takes to give up by itself.
 	patience = 6 * time.Second
+	promptly = 300 * time.Millisecond
 	// inFlightPerNode bounds the load on a node, so that a frozen one does not use up the rest's.
 	inFlightPerNode = 48
 	surprisesKept   = 10
@@ -38,8 +39,9 @@ type Recorder struct {
 
 	mu        sync.Mutex
 	history   history.History
-	refusing  map[string]bool // nodes whose last connection was refused
-	surprises []error         // answers that the contract does not allow
+	refusing  map[string]bool          // nodes whose last connection was refused
+	silent    map[string]time.Duration // since when a node has been asked and has answered nothing
+	surprises []error                  // answers that the contract does not allow
 }
 
 // New returns a recorder of a cluster. Its clock starts now.
@@ -49,7 +51,10 @@ func New(layout *local.Layout) (*Recorder, error) {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: tls, MaxIdleConnsPerHost: inFlightPerNode, IdleConnTimeout: patience}
-	return &Recorder{layout: layout, client: &http.Client{Transport: transport}, began: time.Now(), refusing: map[string]bool{}}, nil
+	return &Recorder{
+		layout: layout, client: &http.Client{Transport: transport}, began: time.Now(),
+		refusing: map[string]bool{}, silent: map[string]time.Duration{},
+	}, nil
 }
 
 // Began returns when the history's clock started.
@@ -118,13 +123,27 @@ func (r *Recorder) record(call *history.Call) *history.Call {
 }
 
 func (r *Recorder) ask(region pb.Region, request *pb.Request) (call *history.Call) {
-	nodes := r.layout.Regions[region.Name()]
-	for _, i := range rand.Perm(len(nodes)) {
-		if call = r.send(region, nodes[i], request); call.Response.GetError().GetDetail() != notSent {
+	for _, node := range r.likeliestFirst(r.layout.Regions[region.Name()]) {
+		if call = r.send(region, node, request); call.Response.GetError().GetDetail() != notSent {
 			break
 		}
 	}
 	return call
+}
+
+// likeliestFirst shuffles the nodes, and puts those last that have kept a call waiting.
+func (r *Recorder) likeliestFirst(nodes []local.Node) []local.Node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var prompt, slow []local.Node
+	for _, i := range rand.Perm(len(nodes)) {
+		if since, waiting := r.silent[nodes[i].Name]; waiting && r.Now()-since > promptly {
+			slow = append(slow, nodes[i])
+		} else {
+			prompt = append(prompt, nodes[i])
+		}
+	}
+	return append(prompt, slow...)
 }
 
 const notSent = "not sent: no connection could be made"
@@ -133,6 +152,11 @@ const notSent = "not sent: no connection could be made"
 func (r *Recorder) send(region pb.Region, node local.Node, request *pb.Request) *history.Call {
 	route := routeOf(request)
 	call := &history.Call{Start: r.Now(), Region: region, Node: node.Name, Request: request}
+	r.mu.Lock()
+	if _, waiting := r.silent[node.Name]; !waiting {
+		r.silent[node.Name] = call.Start
+	}
+	r.mu.Unlock()
 	answer, body, err := r.exchange(node, route)
 	call.End = r.Now()
 
@@ -147,6 +171,9 @@ func (r *Recorder) send(region pb.Region, node local.Node, request *pb.Request) 
 	defer r.mu.Unlock()
 	if surprise != nil && len(r.surprises) < surprisesKept {
 		r.surprises = append(r.surprises, fmt.Errorf("%v: %w", call, surprise))
+	}
+	if err == nil {
+		delete(r.silent, node.Name)
 	}
 	// A closed port is how a crash shows when somebody else makes the faults.
 	refused := errors.Is(err, syscall.ECONNREFUSED)
