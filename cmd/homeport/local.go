@@ -98,6 +98,7 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.Nodes, "nodes", 0, fmt.Sprintf("nodes in each region, up to %d (default 3)", local.MostNodes))
 	flags.IntVar(&options.Shards, "shards", 0, "shards of a new cluster (default 48, or 2 for each node)")
+	flags.IntVar(&options.Zones, "zones", 0, "zones to deal each region's nodes into")
 	flags.IntVar(&options.BasePort, "base-port", 0, "the first of the 1,000 ports that it may use (default 7100)")
 	flags.DurationVar(&options.RTT, "rtt", 70*time.Millisecond, "the round trip between sites")
 	flags.BoolVar(&options.NoWitness, "no-witness", false, "run on two sites")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -65,6 +66,9 @@ func (c *Cluster) arguments(s *state, m member) []string {
 	set("memory", cmp.Or(s.Memory, memory.Share(2*s.Nodes).String()))
 	if found, err := s.find(witness); err == nil {
 		set("witness", found[0].peer)
+	}
+	if s.Zones > 0 {
+		set("zone", fmt.Sprint("zone-", slices.Index(s.region(m.site), m)%s.Zones))
 	}
 	for _, setting := range s.Settings {
 		arguments = append(arguments, "--"+setting)

@@ -34,6 +34,8 @@ type Options struct {
 	TLS bool
 	// Partitionable sends the traffic inside a region through the link too, so that Block can stop it.
 	Partitionable bool
+	// Zones is how many zones each region's nodes are dealt into, in turn. By default they have none.
+	Zones int
 	// Memory is each node's budget, such as "512MiB". By default they share half of the machine's.
 	Memory string
 	// Settings are more flags for each node, such as "replace-after=5s".

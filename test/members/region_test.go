@@ -1,0 +1,159 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+const (
+	shards = 12
+	buyers = 24
+)
+
+// region is East, under load.
+type region struct {
+	*harness.Cluster
+	t          *testing.T
+	client     *client.Client
+	east, west *client.Client
+
+	buying   sync.WaitGroup
+	stopping atomic.Bool
+	orders   [buyers]atomic.Uint64 // acknowledged
+}
+
+func start(t *testing.T, o local.Options) *region {
+	t.Parallel()
+	o.Shards = shards
+	r := &region{Cluster: harness.Start(t, o), t: t}
+	var err error
+	r.client, err = client.New(client.Config{East: []string{r.Node("east-0").GRPC}, West: []string{r.Node("west-0").GRPC}, Token: r.Token})
+	r.Must(err)
+	r.east, r.west = r.client.In(pb.East), r.client.In(pb.West)
+	t.Cleanup(func() {
+		r.stop()
+		_ = r.client.Close()
+	})
+	for i := range buyers {
+		_, err := r.client.CreateTenant(t.Context(), shop(i), pb.East)
+		r.Must(err)
+		r.buying.Go(func() {
+			if err := r.buy(i); err != nil && t.Context().Err() == nil {
+				t.Errorf("%s, after order %d: %v", shop(i), r.orders[i].Load(), err)
+			}
+		})
+	}
+	r.traffic()
+	return r
+}
+
+func shop(i int) string { return fmt.Sprint("shop-", i) }
+
+// buy is its tenant's only writer, so it knows what every answer must be.
+func (r *region) buy(i int) error {
+	for n := uint64(1); !r.stopping.Load(); n++ {
+		key, order := fmt.Sprint("order-", n), fmt.Appendf(nil, `{"n":%d}`, n)
+		put, err := r.east.Put(r.t.Context(), shop(i), key, order, client.IfAbsent())
+		if err != nil || put.Seq != n {
+			return errors.Join(fmt.Errorf("the write gave %v", put), err)
+		}
+		r.orders[i].Store(n)
+		if got, err := r.east.Get(r.t.Context(), shop(i), key); err != nil || string(got.Value) != string(order) {
+			return errors.Join(fmt.Errorf("the read gave %v", got), err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return nil
+}
+
+// traffic waits until every buyer has placed more orders.
+func (r *region) traffic() {
+	r.t.Helper()
+	for i := range r.orders {
+		enough := r.orders[i].Load() + 1
+		harness.Eventually(r.t, shop(i)+" places an order", func() error {
+			return unless(r.orders[i].Load() >= enough || r.t.Failed(), "it has not")
+		})
+	}
+	if r.t.Failed() {
+		r.t.FailNow()
+	}
+}
+
+func (r *region) stop() {
+	r.stopping.Store(true)
+	r.buying.Wait()
+}
+
+func (r *region) finish() {
+	r.t.Helper()
+	r.traffic()
+	r.stop()
+	r.converge()
+}
+
+// converge requires both regions to hold exactly the acknowledged orders, and no takeover to have happened.
+func (r *region) converge() {
+	r.t.Helper()
+	var orders uint64
+	for i := range r.orders {
+		orders += r.orders[i].Load()
+	}
+	harness.Eventually(r.t, "both regions hold every order", func() error {
+		east, eastErr := r.east.Digest(r.t.Context(), &pb.DigestRequest{})
+		west, westErr := r.west.Digest(r.t.Context(), &pb.DigestRequest{})
+		return errors.Join(eastErr, westErr,
+			unless(east.GetRecords() == orders && east.GetDigest() == west.GetDigest(), "of %d, East has %v and West %v", orders, east, west))
+	})
+	takeovers, err := r.west.Takeovers(r.t.Context())
+	r.Must(errors.Join(err, unless(len(takeovers) == 0, "there were takeovers: %v", takeovers)))
+}
+
+func unless(ok bool, format string, args ...any) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// until waits for East's list of nodes to pass a check.
+func (r *region) until(what string, check func([]*pb.Node) bool) {
+	r.t.Helper()
+	harness.Eventually(r.t, what, func() error {
+		nodes, err := r.east.Nodes(r.t.Context())
+		return errors.Join(err, unless(err == nil && check(nodes), "the nodes are %v", nodes))
+	})
+}
+
+// holding waits until East's nodes, in order, hold so many copies, all caught up, and lead a third of them.
+func (r *region) holding(copies ...uint32) {
+	r.t.Helper()
+	r.until(fmt.Sprint("the nodes hold ", copies), func(nodes []*pb.Node) bool {
+		return slices.EqualFunc(nodes, copies, func(n *pb.Node, want uint32) bool {
+			return n.Copies == want && n.CopiesBehind == 0 && n.Leaders == want/3 && (want > 0 || !n.Directory)
+		})
+	})
+}
+
+func (r *region) change(change, name, peer string) error {
+	return r.east.ChangeNode(r.t.Context(), &pb.ChangeNodeRequest{Change: change, Name: name, Peer: peer})
+}
+
+func (r *region) grow(nodes int) {
+	r.t.Helper()
+	for range nodes {
+		n, err := r.AddNode("east")
+		r.Must(err)
+		r.Must(r.change("add", n.Name, n.Peer))
+	}
+}
