@@ -8,12 +8,29 @@ import (
 )
 
 func (r *Router) read(j *job) {
-	s := r.shards[j.Group].Load()
-	if s == nil {
+	switch s := r.shards[j.Group].Load(); {
+	case s == nil:
+		j.Latest = j.Latest || r.placedHere(j.Group)
 		r.pass(j, nil, errNotHere(j))
-		return
+	case j.Latest && j.source == nearNode:
+		s.Barrier(func(err error) {
+			switch {
+			case j.Question == nil:
+			case err != nil:
+				r.decline(j, errNotHere(j))
+			default:
+				r.readAll(s, []*job{j})
+			}
+		})
+	default:
+		r.readAll(s, []*job{j})
 	}
-	r.readAll(s, []*job{j})
+}
+
+// placedHere reports whether this node should have a copy of a shard, as it may have had before a wipe.
+func (r *Router) placedHere(id uint32) bool {
+	atlas := r.Directory.Near()
+	return atlas != nil && slices.ContainsFunc(atlas.Shards[id], func(i int) bool { return atlas.Members[i].Name == r.m.Self().Name })
 }
 
 func errNotHere(j *job) *pb.Response {
@@ -53,6 +70,8 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 	case answer != shard.Unfit:
 		r.respond(j, response)
 	case !s.Status().Ready:
+		// A restarted node never shows less than before, and another follower may be behind that.
+		j.Latest = true
 		r.pass(j, s, response)
 	case s.Account().Readable() || r.soonConfirmed(s):
 		r.later(j, response.GetError())

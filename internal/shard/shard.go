@@ -81,6 +81,9 @@ func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
 // Status returns the copy's standing in its Raft group.
 func (s *Shard) Status() replica.Status { return s.status }
 
+// Barrier calls done once this copy, the leader, has applied all that was committed before the call.
+func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
+
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
 

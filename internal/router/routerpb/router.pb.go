@@ -31,6 +31,8 @@ type Question struct {
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// How long the asker will wait.
 	PatienceMs uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// A read must show all that was committed before it: only a confirmed leader may serve it.
+	Latest bool `protobuf:"varint,15,opt,name=latest,proto3" json:"latest,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Question_Request
@@ -91,6 +93,13 @@ func (x *Question) GetPatienceMs() uint32 {
 		return x.PatienceMs
 	}
 	return 0
+}
+
+func (x *Question) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
 }
 
 func (x *Question) GetBody() isQuestion_Body {
@@ -327,12 +336,13 @@ var File_internal_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"%internal/router/routerpb/router.proto\x12\x0fhomeport.router\x1a\"internal/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb0\x02\n" +
+	"%internal/router/routerpb/router.proto\x12\x0fhomeport.router\x1a\"internal/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xc8\x02\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\x120\n" +
+	"patienceMs\x12\x16\n" +
+	"\x06latest\x18\x0f \x01(\bR\x06latest\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +
