@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -39,7 +40,8 @@ func Start(t testing.TB, o local.Options) *Cluster {
 		t.Fatal(err)
 	}
 	c := Attach(t, o.Dir)
-	c.Cluster = cluster // which holds the tether
+	c.Cluster = cluster
+	t.Cleanup(func() { runtime.KeepAlive(cluster) }) // It holds the tether, which the collector would close.
 	return c
 }
 
