@@ -57,7 +57,7 @@ func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret s
 	return err
 }
 
-// RevokeCredential ends a credential, also for connections that are open.
+// RevokeCredential ends a credential, also for connections that are open. Its name cannot be used again.
 func (c *Client) RevokeCredential(ctx context.Context, name string) error {
 	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}}})
 	return err
@@ -69,7 +69,7 @@ func (c *Client) Credentials(ctx context.Context) ([]*pb.Credential, error) {
 	return response.GetListCredentials().GetItems(), err
 }
 
-// Audit yields the region's record of operators' actions.
+// Audit yields the region's record of operators' actions, newest first.
 func (c *Client) Audit(ctx context.Context) iter.Seq2[*pb.AuditRecord, error] {
 	return pages(func(cursor string) ([]*pb.AuditRecord, string, error) {
 		request := &pb.ListAuditRequest{Cursor: cursor, Limit: limits.PageItems}

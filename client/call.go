@@ -63,6 +63,7 @@ type call struct {
 	region   *region
 	node     *node // of the latest attempt
 	attempts int
+	misses   int  // times that it found its region unavailable, sent or not
 	unknown  bool // some attempt may have been applied
 }
 

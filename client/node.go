@@ -16,7 +16,7 @@ const (
 	tick         = 25 * time.Millisecond
 	ticksToPing  = 3
 	ticksToAvoid = 12
-	// ticksToRetry doubles with each attempt, or a large write over a slow link would never arrive.
+	// ticksToRetry doubles every few attempts, or a large write over a slow link would never arrive.
 	ticksToRetry  = 20
 	ticksToRedial = 400
 )
@@ -145,6 +145,12 @@ func (n *node) sweep(now time.Time) {
 		n.hangUp()
 	}
 	n.mu.Unlock()
+	if quiet == ticksToAvoid {
+		// It may be the whole region. Better to find out now than by one lost call a node.
+		for _, other := range n.region.routes.Load().nodes {
+			other.probe()
+		}
+	}
 	n.takeBack(func(k *call, sent bool) bool {
 		if now.After(k.deadline) || k.abandoned.Load() {
 			return true
@@ -152,10 +158,19 @@ func (n *node) sweep(now time.Time) {
 		if !sent {
 			return quiet >= ticksToRetry && k.betterOffElsewhere(n)
 		}
-		return !k.once && k.traits.repeatable && quiet >= ticksToRetry<<min(k.attempts-1, 4)
+		return !k.once && k.traits.repeatable && quiet >= ticksToRetry<<min((k.attempts-1)/attemptsPerRegion, 4)
 	}, func() *pb.Error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)
 	})
+}
+
+// probe starts to count the silence of a node that is connected, even if it owes nothing.
+func (n *node) probe() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stop != nil {
+		n.quiet.CompareAndSwap(0, 1)
+	}
 }
 
 // betterOffElsewhere reports whether a node other than n is answering.

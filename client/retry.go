@@ -81,7 +81,7 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
 	case pb.Code_CODE_UNAVAILABLE:
 		k.region.doubtRoutes()
-		if k.attempts == 0 || k.attempts%attemptsPerRegion != 0 {
+		if k.misses++; k.misses%attemptsPerRegion != 0 {
 			other = nil
 		}
 	case pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE:
