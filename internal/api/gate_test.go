@@ -19,7 +19,7 @@ func TestGateShedsWhoeverFloods(t *testing.T) {
 		t.Errorf("a burst got %d in, want the ceiling", burst)
 	}
 	for who := share(1); who <= 20; who++ {
-		if !g.enter(who, 1, now) || !g.enter(who, 1, now) {
+		if !g.enter(who, 2, now) {
 			t.Fatalf("tenant %d was pushed out by the flood", who)
 		}
 	}

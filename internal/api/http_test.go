@@ -105,7 +105,7 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 	} {
 		response = c.refusal.Response()
 		response.Unconfirmed = true
-		w := serveHTTP(s, httptest.NewRequest("DELETE", "/v1/tenants/acme/records/k", nil))
+		w := serveHTTP(s, httptest.NewRequest(http.MethodDelete, "/v1/tenants/acme/records/k", nil))
 		if w.Code != c.status || !strings.Contains(w.Body.String(), c.body) || w.Header().Get(c.header) == "" {
 			t.Errorf("%v gave %d %v %s", c.refusal, w.Code, w.Header(), w.Body)
 		}
@@ -153,7 +153,7 @@ func FuzzHTTP(f *testing.F) {
 func BenchmarkHTTPGet(b *testing.B) {
 	document := make([]byte, 1000)
 	s, _ := start(b, answering(func(*pb.Request) *pb.Response { return record(document) }))
-	r := httptest.NewRequest("GET", "/v1/tenants/acme/records/order-1", nil)
+	r := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/order-1", nil)
 	b.ReportAllocs()
 	for b.Loop() {
 		serveHTTP(s, r)

@@ -30,11 +30,11 @@ func adminRoutes() []*route {
 		method: "GET", path: "/v1/routes", id: "getRoutes", summary: "Where this region keeps each shard.",
 		gives: ok(message(&pb.RoutesResponse{})), request: getRoutes,
 	}, {
-		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential", summary: "Make a credential, in place of any of that name.",
+		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential", summary: "Make a credential, or give one a new secret in place of the old.",
 		parameters: []*parameter{credentialParameter}, takes: newCredential{}, gives: ok(goType(secret{})),
 		request: putCredential, answer: answerSecret,
 	}, {
-		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential", summary: "Revoke a credential.",
+		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential", summary: "Revoke a credential. Its name cannot be used again.",
 		parameters: []*parameter{credentialParameter}, gives: ok(message(&pb.Done{})), request: revokeCredential,
 	}, {
 		method: "GET", path: "/v1/audit", id: "listAudit", summary: "List operators' actions in this region.",
@@ -69,7 +69,7 @@ func getRoutes(*input) *pb.Request {
 }
 
 type newNode struct {
-	Peer string `json:"peer" doc:"The node's peer address." example:"10.0.0.7:7102"`
+	Peer string `json:"peer,omitempty" nullable:"true" doc:"The node's peer address. Not needed if it is running." example:"10.0.0.7:7102"`
 }
 
 func changeNode(change, summary string, takes any) *route {

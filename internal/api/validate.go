@@ -129,7 +129,7 @@ func validChange(r *pb.ChangeNodeRequest) *pb.Error {
 	_, _, err := net.SplitHostPort(r.Peer)
 	return cmp.Or(validName("node", r.Name), validText("the peer address", r.Peer, limits.NameLength),
 		require(r.Change == "add" || r.Change == "drain" || r.Change == "remove", "the change must be add, drain or remove"),
-		require(r.Change != "add" || err == nil, "a new node needs its peer address, as host:port"))
+		require(r.Peer == "" || err == nil, "the peer address must be host:port"))
 }
 
 func validCredential(c *pb.Credential) *pb.Error {

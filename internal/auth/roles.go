@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"tidewell.dev/homeport/internal/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -42,6 +43,9 @@ func forTenant(tenant string, request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_ListStranded:
 		return tenant != "" && request.Tenant() == tenant
+	case *pb.Request_Resolve:
+		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())
+		return ok && owner == tenant
 	case *pb.Request_Routes:
 		return true
 	}
