@@ -93,25 +93,8 @@ func (j *applyJob) finish() {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
 	}
 	g.log.release(g.applied.Index)
-	g.truncateLog()
 	if len(j.entries) > 0 {
 		g.machine.Applied()
-	}
-}
-
-// truncateLog keeps enough for a follower that was briefly away, and all that one will need after
-// the snapshot that it is being sent.
-func (g *Group) truncateLog() {
-	keep := g.host.config.MemoryBytes / 256
-	if g.log.bytes < 2*keep {
-		return
-	}
-	limit := g.applied.Index - 1 // a leader probes with its last entry
-	if g.lead != nil && g.log.bytes < 64*keep {
-		limit = min(limit, g.neededFrom())
-	}
-	if limit > g.log.head.BaseIndex+16 {
-		g.log.truncate(limit, keep)
 	}
 }
 

@@ -83,7 +83,7 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		FS: n.disk, Dir: "/data", Cluster: "test", MemoryBytes: 1 << 20,
+		FS: n.disk, Dir: "/data", Cluster: "test", MemoryBytes: 32 << 10,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}

@@ -48,10 +48,11 @@ func (g *Group) answer(node string) *replicapb.Report {
 	return nil
 }
 
-// voters returns all who may be voters: those of the newest roster that any copy has applied, and of
+// voters returns all who may be voters: those of the newest roster that is known to be committed, and of
 // the later ones in the best log, since those may be committed without that copy knowing.
 func (g *Group) voters() []string {
-	roster, best, pending := g.roster(), g.log.last(), g.log.rosters
+	roster, pending := g.committedRoster()
+	best := g.log.last()
 	asked := without(union(g.placement, roster.GetVoters()), g.host.name)
 	for _, r := range pending {
 		asked = union(asked, r.Voters)

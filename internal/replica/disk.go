@@ -24,8 +24,10 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 	if err := f.fs.RemoveAll(f.path(incomingFolder)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(makeFolder(f.fs, f.path(storeFolder)), makeFolder(f.fs, f.path(incomingFolder))); err != nil {
-		return nil, err
+	for _, name := range []string{storeFolder, logFolder, incomingFolder} {
+		if err := makeFolder(f.fs, f.path(name)); err != nil {
+			return nil, err
+		}
 	}
 	var err error
 	if h.store, err = openStore(h.m, f, h.config.MemoryBytes); err != nil {
@@ -36,7 +38,7 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 		return nil, errors.Join(err, h.store.db.Close())
 	}
 	var logs map[GroupID]*raftLog
-	if h.logs, logs, err = openLogStore(h.store.db); err != nil {
+	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Log()); err != nil {
 		return nil, errors.Join(err, h.store.db.Close())
 	}
 
@@ -58,5 +60,5 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 }
 
 func (h *Host) closeDisk() error {
-	return errors.Join(h.logs.seal()(), h.store.db.Close())
+	return errors.Join(h.logs.close(), h.store.db.Close())
 }

@@ -21,6 +21,7 @@ const (
 	identityFile   = "IDENTITY"
 	copiesFolder   = "copies"
 	storeFolder    = "copies/store"
+	logFolder      = "copies/log"
 	incomingFolder = "copies/incoming" // snapshots on their way in
 	damagedFolder  = "damaged"         // what copiesFolder held when it could not be opened
 )

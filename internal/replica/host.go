@@ -36,6 +36,9 @@ type Host struct {
 	logs   *logStore
 	syncer syncer
 
+	retiring     bool
+	keepLogUntil ticks
+
 	groups  map[GroupID]*Group
 	sorted  []*Group // replaced, never changed, so that it can be ranged over while groups come and go
 	touched []*Group // for the next turn
@@ -134,7 +137,8 @@ func (h *Host) Copies() []CopyReport {
 	reports := make([]CopyReport, 0, len(h.sorted))
 	for _, g := range h.sorted {
 		if !g.erasing {
-			voters := slices.Clone(g.roster().GetVoters())
+			roster, _ := g.committedRoster()
+			voters := slices.Clone(roster.GetVoters())
 			reports = append(reports, CopyReport{ID: g.id, Status: g.status, Voters: voters, Settled: g.settled()})
 		}
 	}
@@ -173,6 +177,7 @@ func (h *Host) tick() {
 
 	h.syncer.watch()
 	h.eraseDamaged()
+	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
 		for _, g := range h.sorted {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -38,7 +37,6 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
-	needs    uint64 // the index of the snapshot that it was last sent
 }
 
 func (g *Group) beginLeadership() {
@@ -150,6 +148,9 @@ func (g *Group) resetFollower(node string) {
 // before, so the change is this copy's alone and needs no entry.
 func (g *Group) resetProgress(node string) {
 	if add, member := changeFor(g.roster(), node); member {
+		if len(g.log.slots) == 0 {
+			_ = g.node.Propose(nil) // Raft probes with the last entry
+		}
 		g.changeMember(nobody, raftpb.ConfChangeAddNode)
 		g.changeMember(raftID(node), raftpb.ConfChangeRemoveNode)
 		g.changeMember(raftID(node), add)
@@ -201,15 +202,4 @@ func (g *Group) settled() bool {
 		return false
 	}
 	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) })
-}
-
-// neededFrom returns the index after which followers that are up still need the log.
-func (g *Group) neededFrom() uint64 {
-	from := uint64(math.MaxUint64)
-	for _, node := range g.others() {
-		if has := max(g.progress(node).Match, g.follower(node).needs); g.host.Up(node) && has >= g.log.head.BaseIndex {
-			from = min(from, has)
-		}
-	}
-	return from
 }

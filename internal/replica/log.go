@@ -25,15 +25,14 @@ type raftLog struct {
 	head  *replicapb.Head
 
 	slots   []slot              // one for each entry after the base
-	bytes   int64               // of those entries
-	recent  []*raftpb.Entry     // the last entries, at least all that are not applied
+	recent  []*raftpb.Entry     // the last entries, at least all that are not applied or not written
 	rosters []*replicapb.Roster // in entries that are not applied
 	damage  error               // met while reading
 }
 
 type slot struct {
 	term uint64
-	size uint32
+	at   location
 }
 
 func newRaftLog(id GroupID, store *logStore) *raftLog {
@@ -56,26 +55,21 @@ func (l *raftLog) holds(p position) bool {
 
 // append writes entries, in place of any that it holds from their first index on.
 func (l *raftLog) append(entries []*raftpb.Entry) {
-	first := entries[0].GetIndex()
-	l.store.dropEntries(l.id, first, l.last().index+1)
-	l.cut(first)
+	l.cut(entries[0].GetIndex())
 	for _, e := range entries {
-		l.store.writeEntry(l.id, e)
-		l.note(e)
+		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e)})
 	}
+	l.remember(entries)
+}
+
+func (l *raftLog) remember(entries []*raftpb.Entry) {
 	l.recent = append(l.recent, entries...)
-}
-
-func (l *raftLog) note(e *raftpb.Entry) {
-	s := slot{term: e.GetTerm(), size: uint32(len(e.GetData()) + entryOverhead)}
-	l.slots = append(l.slots, s)
-	l.bytes += int64(s.size)
-	if r := rosterIn(e); r != nil {
-		l.rosters = append(l.rosters, r)
+	for _, e := range entries {
+		if r := rosterIn(e); r != nil {
+			l.rosters = append(l.rosters, r)
+		}
 	}
 }
-
-const entryOverhead = 24
 
 // cut forgets the entries from index on.
 func (l *raftLog) cut(index uint64) {
@@ -83,53 +77,38 @@ func (l *raftLog) cut(index uint64) {
 		return
 	}
 	keep := index - l.head.BaseIndex - 1
-	for _, s := range l.slots[keep:] {
-		l.bytes -= int64(s.size)
-	}
 	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
 	l.slots = l.slots[:keep]
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
 }
 
-// release lets go of the memory of the entries up to applied.
+// release lets go of the memory of the entries up to applied that can be read back.
 func (l *raftLog) release(applied uint64) {
-	n := max(0, len(l.recent)-int(l.last().index-applied))
-	l.recent = slices.Delete(l.recent, 0, n)
+	for i := l.firstRecent(); i <= applied && l.store.readable(l.slot(i).at); i++ {
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
 }
 
-// truncate drops the oldest entries, none after limit, until keepBytes are left.
-func (l *raftLog) truncate(limit uint64, keepBytes int64) {
-	from := l.head.BaseIndex
-	for l.bytes > keepBytes && l.head.BaseIndex < limit {
-		l.bytes -= int64(l.slots[0].size)
-		l.head.BaseIndex, l.head.BaseTerm = l.head.BaseIndex+1, l.slots[0].term
-		l.slots = l.slots[1:]
-	}
-	if l.head.BaseIndex > from {
-		l.store.dropEntries(l.id, from+1, l.head.BaseIndex+1)
-		l.saveHead()
-	}
-}
+func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
 
 // restartAt drops every entry, and has the log go on after base.
 func (l *raftLog) restartAt(base position) {
-	l.store.dropEntries(l.id, l.head.BaseIndex+1, l.last().index+1)
+	l.store.writeMark(recordClear, l.id)
 	l.cut(l.head.BaseIndex + 1)
 	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.index, base.term, base.index
 	l.saveHead()
 }
 
-// alignWith makes a log that was just opened fit the state. A crash may have fallen between the two
-// steps of installing a snapshot, or of erasing a copy.
+// alignWith makes a log that was just opened fit the state. Either may be ahead: the store flushes
+// in its own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
 func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	at := position{applied.Term, applied.Index}
-	l.adoptTerm(at.term)
+	l.adoptTerm(max(at.term, l.last().term))
 	if !l.holds(at) {
 		l.restartAt(at)
 	}
 	l.head.Commit = min(max(l.head.Commit, at.index), l.last().index)
-	l.release(at.index)
 }
 
 // adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it
@@ -145,7 +124,7 @@ func (l *raftLog) saveHead() { l.store.writeHead(l) }
 // erase removes the log from the disk.
 func (l *raftLog) erase() {
 	l.restartAt(position{})
-	l.store.dropHead(l.id)
+	l.store.writeMark(recordErase, l.id)
 }
 
 // Entries implements raft.Storage, as do the methods below.
@@ -153,17 +132,17 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= l.head.BaseIndex {
 		return nil, raft.ErrCompacted
 	}
-	firstRecent := l.last().index + 1 - uint64(len(l.recent))
+	firstRecent := l.firstRecent()
 	var entries []*raftpb.Entry
 	for i, size := lo, uint64(0); i < hi; i++ {
-		if size += uint64(l.slot(i).size); size > maxSize && i > lo {
+		if size += uint64(l.slot(i).at.size); size > maxSize && i > lo {
 			break
 		}
 		if i >= firstRecent {
 			entries = append(entries, l.recent[i-firstRecent])
 			continue
 		}
-		e, err := l.store.readEntry(l.id, i)
+		e, err := l.store.readEntry(l.slot(i).at)
 		if err != nil {
 			l.damage = err
 			return nil, raft.ErrCompacted // the one error that Raft survives
@@ -196,6 +175,6 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 // loadUnapplied reads back the entries after applied, so that applying never waits for the disk.
 func (l *raftLog) loadUnapplied(applied uint64) error {
 	entries, _ := l.Entries(applied+1, l.last().index+1, 1<<63)
-	l.recent = entries
+	l.remember(entries)
 	return l.damage
 }

@@ -11,9 +11,10 @@ const pollEvery = second / 4
 
 func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
+	roster, pending := g.committedRoster()
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
-		Roster: g.roster(), Pending: slices.Clone(g.log.rosters), Placement: g.placement,
+		Roster: roster, Pending: pending, Placement: g.placement,
 		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading,
 	}
 }

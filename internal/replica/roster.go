@@ -49,6 +49,16 @@ func rosterIn(e *raftpb.Entry) *replicapb.Roster {
 	return r
 }
 
+// committedRoster returns the last roster that the copy knows to be committed, and those that follow
+// it in the log. After a restart it may be well ahead of the one that is applied.
+func (g *Group) committedRoster() (*replicapb.Roster, []*replicapb.Roster) {
+	roster, pending := g.roster(), g.log.rosters
+	for len(pending) > 0 && pending[0].Index <= g.log.head.Commit {
+		roster, pending = pending[0], pending[1:]
+	}
+	return roster, pending
+}
+
 // switchRoster tells Raft of the roster that has just been applied. Additions come first, since Raft
 // will not be left without a voter.
 func (g *Group) switchRoster(before *replicapb.Roster) {
@@ -63,6 +73,10 @@ func (g *Group) switchRoster(before *replicapb.Roster) {
 			g.resetFollower(node)
 		}
 	}
+	// With the commit index on disk, a restart will not wait for a voter that has been removed.
+	g.log.saveHead()
+	g.host.syncer.request()
+	g.touch()
 	g.meetPeers()
 	g.wake()
 }

@@ -52,7 +52,7 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 	f.outgoing = o
 	h.sending = append(h.sending, o)
 	if !seed {
-		g.offer(f, o)
+		g.offer(o)
 		return
 	}
 	// A seed replaces whatever the learner has, and lets it skip comparing logs. That is safe only if
@@ -62,15 +62,15 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 			return
 		}
 		if err == nil && g.unseeded(node) {
-			g.offer(f, o)
+			g.offer(o)
 		} else {
 			g.abortOutgoing(f)
 		}
 	})
 }
 
-func (g *Group) offer(f *follower, o *outgoing) {
-	o.view, f.needs = g.Store().NewSnapshot(), g.applied.Index
+func (g *Group) offer(o *outgoing) {
+	o.view = g.Store().NewSnapshot()
 	offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
 	o.sentAt = g.host.m.Now()
 	o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
@@ -95,9 +95,8 @@ func (g *Group) receiveReceipt(from *peer, id uint64, r *replicapb.Receipt) {
 		o.deadline = g.host.now + transferTimeout
 		g.host.m.After(g.host.rest(o.sentAt), func() { g.sendChunk(f, o) })
 	case r.Verdict == replicapb.Receipt_DONE:
-		needs := f.needs
 		g.abortOutgoing(f)
-		f.seeded, f.needs = f.seeded || o.seed, needs
+		f.seeded = f.seeded || o.seed
 		g.resetProgress(from.name)
 	default:
 		g.abortOutgoing(f)
@@ -162,7 +161,7 @@ func (g *Group) abortOutgoing(f *follower) {
 	if o == nil {
 		return
 	}
-	f.outgoing, f.offerAt, f.needs = nil, g.host.now+offerEvery, 0
+	f.outgoing, f.offerAt = nil, g.host.now+offerEvery
 	if !o.reading {
 		g.host.endTransfer(o)
 	}

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -42,10 +42,13 @@ func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) 
 }
 
 func storeOptions(memoryBytes int64) *pebble.Options {
-	memtable := min(max(memoryBytes/16, 256<<10), 64<<20)
+	// Memtables start small and grow to this. With little memory the log is short, and has the store
+	// flush long before one fills: so in the simulator no flush happens behind the loop's back.
+	memtable := min(max(memoryBytes/16, 16<<20), 64<<20)
 	o := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   max(memoryBytes-3*memtable, 1<<20),
+		CacheSize:                   max(memoryBytes, 1<<20), // memtables are counted in it
+		DisableWAL:                  true,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -53,11 +56,11 @@ func storeOptions(memoryBytes int64) *pebble.Options {
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              4 * memtable,
 		MaxOpenFiles:               4096,
-		FlushDelayDeleteRange:      time.Minute,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
-	o.Experimental.ReadSamplingMultiplier = -1 // reads never cause compactions
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // or it would not be durable
+	o.Experimental.ReadSamplingMultiplier = -1                            // reads never cause compactions
 	for i := range o.Levels {
 		o.Levels[i].BlockSize = 8 << 10
 		o.Levels[i].IndexBlockSize = 128 << 10
@@ -69,7 +72,7 @@ func storeOptions(memoryBytes int64) *pebble.Options {
 
 // appliedStates finds every group that has state in the store.
 func (s *store) appliedStates() (states map[GroupID]*replicapb.Applied, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{UpperBound: DirectoryGroup.span().End})
+	it, err := s.db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +107,19 @@ func (s *store) takeDamage() []pebble.DataCorruptionInfo {
 	damaged := s.damaged
 	s.damaged = nil
 	return damaged
+}
+
+// replace swaps a copy's keys, which nothing may be writing, for the tables' or for none, atomically
+// and durably. It flushes first: a swap that had to wait for a flush would hold up every write.
+func (s *store) replace(id GroupID, tables []string) error {
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	if len(tables) == 0 {
+		return s.db.Excise(context.Background(), id.span())
+	}
+	_, err := s.db.IngestAndExcise(context.Background(), tables, nil, nil, id.span())
+	return err
 }
 
 type pebbleLogger struct{ m machine.Machine }

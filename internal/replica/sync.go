@@ -91,13 +91,14 @@ func (s *syncer) start() {
 	s.open++
 	s.busySince = h.now
 
-	sync := h.logs.seal()
+	sync, synced := h.logs.seal()
 	var ended machine.Instant
 	h.offLoop(func() error {
 		defer func() { ended = h.m.Now() }()
 		return sync()
 	}, func(err error) {
 		h.must(err, "syncing the log")
+		synced()
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		s.judge(ended.Sub(began))
 		s.release()

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 
@@ -88,11 +87,7 @@ func (t *tables) closeTable() error {
 	return w.Close()
 }
 
-// ingest replaces all that the store holds of the group, atomically and durably.
-func (t *tables) ingest() error {
-	_, err := t.store.db.IngestAndExcise(context.Background(), t.paths, nil, nil, t.group.span())
-	return err
-}
+func (t *tables) ingest() error { return t.store.replace(t.group, t.paths) }
 
 func (t *tables) remove() (err error) {
 	if t.writer != nil {

@@ -47,7 +47,6 @@ func (h *Host) turn(budget int) {
 	}
 
 	// The disk and the network start on their part before the state machines do theirs.
-	h.must(h.logs.commit(), "writing the log")
 	h.syncer.start()
 	for _, p := range h.peerList {
 		p.flushWhenDue()

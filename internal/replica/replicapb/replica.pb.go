@@ -361,13 +361,13 @@ type Report struct {
 	// The receiver's nonce, which proves that this was written after the receiver's copy was opened.
 	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The sender wants a report in return.
-	Ask       bool    `protobuf:"varint,3,opt,name=ask,proto3" json:"ask,omitempty"`
-	Era       *Era    `protobuf:"bytes,4,opt,name=era,proto3" json:"era,omitempty"`
-	Term      uint64  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LastIndex uint64  `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm  uint64  `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Roster    *Roster `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The rosters in its log that it has not applied.
+	Ask       bool   `protobuf:"varint,3,opt,name=ask,proto3" json:"ask,omitempty"`
+	Era       *Era   `protobuf:"bytes,4,opt,name=era,proto3" json:"era,omitempty"`
+	Term      uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The last that it knows to be committed, and those after it in its log.
+	Roster        *Roster   `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
 	Pending       []*Roster `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	Placement     []string  `protobuf:"bytes,10,rep,name=placement,proto3" json:"placement,omitempty"`
 	Suspect       bool      `protobuf:"varint,11,opt,name=suspect,proto3" json:"suspect,omitempty"`

@@ -1,0 +1,100 @@
+package replica
+
+import "slices"
+
+const (
+	// The log is cut back to keptSegments' worth of bytes when it has grown by retiredAtOnce more.
+	keptSegments  = 6
+	retiredAtOnce = 2
+	// mostSegments bounds the short ones too, of which every start leaves one.
+	mostSegments = 32
+	// catchUpTime is how long the log is kept longer than usual after a snapshot was sent.
+	catchUpTime = 10 * second
+)
+
+func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/32, 1<<10), 32<<20)) }
+
+// retireSegments truncates all logs at once, by giving up the oldest segments. What a follower still
+// needs from them it gets as a snapshot. An entry may go once it is applied and the store has flushed
+// that; one that is not applied yet is carried forward, so that a stuck group holds no segment back.
+func (h *Host) retireSegments() {
+	if len(h.sending) > 0 {
+		h.keepLogUntil = h.now + catchUpTime
+	}
+	keep := keptSegments
+	if h.now < h.keepLogUntil {
+		keep *= 3
+	}
+	through, due := h.logs.surplus(keep)
+	if !due || h.retiring {
+		return
+	}
+	h.retiring = true
+	for _, g := range h.sorted {
+		if !g.erasing {
+			g.log.carryForward(through, g.applied.Index)
+		}
+	}
+	h.logs.fresh = 0
+
+	h.offLoop(h.store.db.Flush, func(err error) {
+		h.must(err, "flushing the store")
+		h.retiring = false
+		for _, g := range h.sorted {
+			if !g.erasing {
+				g.log.truncateThrough(through)
+			}
+		}
+		h.logs.retire(through)
+		h.syncer.request()
+		h.turnSoon()
+	})
+}
+
+// surplus returns the newest segment that is to go, and whether it is time.
+func (s *logStore) surplus(keep int) (through uint32, due bool) {
+	size := int(s.segmentBytes)
+	if s.fresh < retiredAtOnce*size && len(s.segments) <= mostSegments {
+		return 0, false
+	}
+	newer := 0
+	for i, seg := range slices.Backward(s.segments) {
+		if seg.number < s.written.segment && (newer >= keep*size || len(s.segments)-i > mostSegments-retiredAtOnce) {
+			return seg.number, true
+		}
+		newer += int(seg.size)
+	}
+	return 0, false
+}
+
+// retire lets the segments be reused, once the heads that no longer need them are durable.
+func (s *logStore) retire(through uint32) {
+	n := through + 1 - s.segments[0].number
+	s.retired = append(s.retired, s.segments[:n]...)
+	s.segments = s.segments[n:]
+}
+
+// carryForward writes the entries after applied again, if any lies in a segment that is to go.
+func (l *raftLog) carryForward(through uint32, applied uint64) {
+	unapplied := l.slots[applied-l.head.BaseIndex:]
+	if !slices.ContainsFunc(unapplied, func(s slot) bool { return s.at.segment <= through }) {
+		return
+	}
+	for i, e := range l.recent[len(l.recent)-len(unapplied):] {
+		unapplied[i].at = l.store.writeEntry(l.id, e)
+	}
+}
+
+// truncateThrough drops the entries up to the last that lies in a segment that is to go. It writes
+// the head in any case, since the latest may lie there too.
+func (l *raftLog) truncateThrough(through uint32) {
+	for i, s := range slices.Backward(l.slots) {
+		if s.at.segment <= through {
+			l.head.BaseIndex, l.head.BaseTerm = l.head.BaseIndex+uint64(i)+1, s.term
+			l.slots = slices.Clone(l.slots[i+1:])
+			l.recent = l.recent[max(0, len(l.recent)-len(l.slots)):]
+			break
+		}
+	}
+	l.saveHead()
+}
