@@ -28,6 +28,8 @@ type Group struct {
 	wrote  uint64      // the sync that covers its last write
 	acked  position    // the last acknowledgement given: the leader's term, and an index
 
+	rosterSync uint64 // the sync that records that the roster is committed
+
 	comparison
 	campaignAt ticks
 	campaigns  int // terms gone by without a leader

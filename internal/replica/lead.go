@@ -198,7 +198,7 @@ func (g *Group) caughtUp(node string) bool {
 }
 
 func (g *Group) settled() bool {
-	if g.lead == nil || !g.status.Leading || !g.asPlaced() {
+	if g.lead == nil || !g.status.Leading || !g.asPlaced() || g.rosterSync > g.host.syncer.durable {
 		return false
 	}
 	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) })

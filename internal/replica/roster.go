@@ -75,7 +75,7 @@ func (g *Group) switchRoster(before *replicapb.Roster) {
 	}
 	// With the commit index on disk, a restart will not wait for a voter that has been removed.
 	g.log.saveHead()
-	g.host.syncer.request()
+	g.rosterSync = g.host.syncer.request()
 	g.touch()
 	g.meetPeers()
 	g.wake()

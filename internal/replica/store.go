@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -38,6 +39,11 @@ func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) 
 	s.options.EnsureDefaults()
 	var err error
 	s.db, err = pebble.Open(f.path(storeFolder), s.options)
+	// Pebble does not mark every kind of damage as such: a file may be missing, or fail to parse. What
+	// is certainly not damage is a refusal by the operating system.
+	if errno, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errno == syscall.ENOENT) {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
 	return s, err
 }
 

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (c *cluster) wantRestarts(whole ...bool) {
+	c.t.Helper()
+	if got := c.restarts(0); !slices.Equal(got, whole) {
+		c.t.Fatalf("the Restarts were whole: %v, want %v", got, whole)
+	}
+}
+
+// wantWaiting checks that for a good while nobody leads, and these nodes are not ready.
+func (c *cluster) wantWaiting(nodes ...*node) {
+	c.t.Helper()
+	c.Run(10 * time.Second)
+	if c.leader(0) != nil || slices.ContainsFunc(nodes, func(n *node) bool { return n.host.Ready() }) {
+		c.t.Fatalf("the group went on\n%s", c)
+	}
+}
+
+func TestAGroupFormsOnlyWithAllItsNodes(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start(c.nodes[:2]...)
+	c.wantWaiting(c.nodes[:2]...)
+	c.start(c.nodes[2])
+	c.settle()
+	c.wantRestarts(true)
+}
+
+func TestSmallGroups(t *testing.T) {
+	for nodes := 1; nodes <= 2; nodes++ {
+		c := running(t, nodes, 1)
+		c.kill(c.nodes[0])
+		c.start(c.nodes[0])
+		c.write(1)
+		c.settle()
+	}
+}
+
+func TestOneWipedNodeNeedsNoRestart(t *testing.T) {
+	c := running(t, 3, 1)
+	term := c.leader(0).status.RaftTerm
+	c.write(200)
+	c.wipe(c.node("b"))
+	c.start(c.node("b"))
+	c.write(200)
+	c.settle()
+	c.wantRestarts(true)
+	if got := c.leader(0).status.RaftTerm; got != term {
+		t.Fatalf("the term went from %d to %d", term, got)
+	}
+}
+
+func TestAWholeRestartIsSaidOnce(t *testing.T) {
+	c := running(t, 3, 1)
+	c.kill(c.nodes...)
+	c.start(c.nodes...)
+	c.settle()
+	c.wantRestarts(true, true)
+}
+
+func TestTwoEmptyCopiesRecoverFromTheThird(t *testing.T) {
+	c := running(t, 3, 1)
+	c.write(200)
+	c.settle()
+	c.wipe(c.nodes[:2]...)
+	c.start(c.nodes[:2]...)
+	c.write(1)
+	c.settle()
+	c.wantRestarts(true, false)
+}
+
+// strandWrite leaves a write on a alone, which is down: c never had it, and b is back from an older disk.
+func strandWrite(t *testing.T) (c *cluster, before int) {
+	c = running(t, 3, 1)
+	c.settle()
+	a, b := c.node("a"), c.node("b")
+	old, before := b.copyOfDisk(), len(c.history[0])
+	c.isolate(c.node("c"))
+	c.write(3)
+	c.Run(10 * time.Millisecond)
+	c.kill(a, b)
+	b.disk = old
+	c.heal()
+	c.start(b)
+	c.wantWaiting(b)
+	return c, before
+}
+
+func TestAnOldDiskWaitsForTheOnlyOtherHolder(t *testing.T) {
+	c, _ := strandWrite(t)
+	c.start(c.node("a"))
+	c.write(1)
+	c.settle()
+}
+
+func TestVouchingGoesOnWithoutTheThird(t *testing.T) {
+	c, before := strandWrite(t)
+	c.forget(0, before)
+	c.node("b").owed[0] = before
+	c.node("b").host.VouchDisks()
+	c.write(5)
+	c.wantRestarts(true, false)
+
+	// It returns after all, with entries that it applied and the others replaced.
+	c.start(c.node("a"))
+	c.settle()
+}
+
+func TestADeposedLeaderCannotCommitWithAnOldDisk(t *testing.T) {
+	c := running(t, 3, 1)
+	c.settle()
+	a, b := c.node("a"), c.node("b")
+	old := b.copyOfDisk()
+	a.m.Pause()
+	c.isolate(a)
+	c.await("a new leader", 2*time.Second, func() bool { return c.leader(0).node != a })
+	c.write(3)
+
+	c.kill(b)
+	b.disk = old
+	c.heal()
+	c.cut(a, c.node("c"))
+	c.start(b)
+	a.m.Resume()
+	if err := a.lists[0].propose(); err != nil {
+		t.Fatal("the deposed leader was to believe that it still leads:", err)
+	}
+	a.lists[0].barrier()
+	c.Run(3 * time.Second)
+	c.heal()
+	c.write(1)
+	c.settle()
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
+	c := running(t, 1, 1)
+	a := c.node("a")
+	refused := func(name string, site machine.Site, cluster, want string) {
+		t.Helper()
+		config := c.config(a)
+		config.Cluster = cluster
+		if _, err := Open(c.Start(name, machine.Peer{Site: site, Address: "elsewhere"}, 0), config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+	refused("a", machine.East, "test", "another process")
+	c.kill(a)
+	const owner = `belongs to node "a" in east of cluster "test"`
+	refused("b", machine.East, "test", owner)
+	refused("a", machine.West, "test", owner)
+	refused("a", machine.East, "other", owner)
+	text := a.file(t, "/data/IDENTITY")
+	copy(text[bytes.IndexByte(text, '1'):], "2")
+	refused("a", machine.East, "test", "has format 2")
+}
+
+// file returns a file's bytes, to be changed in place.
+func (n *node) file(t *testing.T, path string) []byte {
+	data, err := n.disk.UnsafeGetFileDataBuffer(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// files lists the paths in a folder of the node's whose names contain part.
+func (n *node) files(t *testing.T, folder, part string) (paths []string) {
+	names, err := n.disk.List("/data/" + folder)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.Contains(name, part) {
+			paths = append(paths, "/data/"+folder+"/"+name)
+		}
+	}
+	if len(paths) == 0 {
+		t.Fatalf("no %s in %s: %v", part, folder, err)
+	}
+	return paths
+}
+
+func TestDamageIsHealedFromOtherCopies(t *testing.T) {
+	for _, kind := range [][2]string{{storeFolder, ".sst"}, {storeFolder, "MANIFEST-"}, {storeFolder, "OPTIONS-"}, {logFolder, ".log"}} {
+		t.Run(kind[1], func(t *testing.T) {
+			for seed := range uint64(12) {
+				c := newCluster(t, seed, 3, 3)
+				c.start(c.nodes...)
+				c.write(60)
+				b := c.node("b")
+				c.kill(b)
+				paths := b.files(t, kind[0], kind[1])
+				data := b.file(t, paths[c.Rand.IntN(len(paths))])
+				data[c.Rand.IntN(len(data))] ^= 0x10
+				c.start(b)
+				c.write(1)
+				c.settle()
+			}
+		})
+	}
+}
+
+func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	if err := a.host.store.db.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	a.file(t, a.files(t, storeFolder, ".sst")[0])[20] ^= 1
+	damaged := a.lists[0]
+	if _, err := damaged.read(); err == nil {
+		t.Fatal("the damaged file was read")
+	}
+	c.await("a new copy", time.Second, func() bool { return a.lists[0] != nil && a.lists[0] != damaged })
+	c.write(1)
+	c.settle()
+}
+
+func TestADamagedEntryIsNotSpread(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	c.isolate(c.node("c"))
+	c.write(3)
+	c.Run(time.Second)
+	at := a.lists[0].group.log.slots[len(a.lists[0].group.log.slots)-2].at
+	a.file(t, a.host.logs.path(at.segment))[at.offset+at.size-1] ^= 1
+	damaged := a.lists[0]
+	c.heal()
+	c.settle()
+	if a.lists[0] == damaged {
+		t.Fatal("the damage went unnoticed")
+	}
+}
+
+func TestAFailedSyncStopsTheNode(t *testing.T) {
+	c := running(t, 1, 1)
+	a := c.node("a")
+	failure := errors.New("the disk is on fire")
+	segment := a.host.logs.segments[len(a.host.logs.segments)-1]
+	segment.file = errorfs.WrapFile(segment.file, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			return failure
+		}
+		return nil
+	}))
+	before := c.acknowledged[0]
+	if err := a.lists[0].propose(); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(time.Second)
+	if !errors.Is(a.m.Failure, failure) || c.acknowledged[0] != before {
+		t.Fatalf("the failure is %v, and %d more writes were acknowledged", a.m.Failure, c.acknowledged[0]-before)
+	}
+	a.m.Failure = nil
+}
+
+func TestDiskFullComesEarlyAndGoes(t *testing.T) {
+	c := running(t, 1, 1)
+	a := c.node("a")
+	for _, step := range []struct {
+		freeMiB uint64
+		full    bool
+	}{{600, false}, {500, true}, {600, true}, {700, false}} {
+		a.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: step.freeMiB << 20, TotalBytes: 8 << 30})
+		c.Run(2 * time.Second)
+		if p := a.host.Pressure(); p.DiskFull != step.full {
+			t.Fatalf("with %d MiB free: %+v", step.freeMiB, p)
+		}
+		c.write(1)
+	}
+}
+
+func TestAStuckGroupDoesNotHoldTheLogBack(t *testing.T) {
+	c := running(t, 5, 2)
+	c.place(1, "b", "e", "d")
+	c.settle()
+	b, stuck := c.node("b"), c.leader(1)
+	c.isolate(c.node("d"))
+	c.isolate(c.node("e"))
+	if err := stuck.propose(); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(15 * time.Second)
+	last := stuck.group.log.last()
+
+	c.placements = c.placements[:1]
+	c.write(500)
+	c.Run(time.Second)
+	if n := len(b.files(t, logFolder, ".log")); n > 2*keptSegments+spareSegments {
+		t.Fatalf("the log has %d segments", n)
+	}
+	c.kill(b)
+	c.start(b)
+	if got := b.lists[1].group.log.last(); got != last {
+		t.Fatalf("the stuck group's log ends at %v, want %v", got, last)
+	}
+}
