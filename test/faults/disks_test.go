@@ -20,6 +20,7 @@ var staleDisks = map[string]func(r *run, node string) (restart func()){
 
 // By the end, no disk that took part in the first writes is left.
 func TestEachNodeInTurnReturnsWithAStaleDisk(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range staleDisks {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, local.Options{})
@@ -38,6 +39,7 @@ func TestEachNodeInTurnReturnsWithAStaleDisk(t *testing.T) {
 // Two nodes hold an acknowledged write. One loses it and returns while the other is down; with the
 // node that never had it, it makes a majority that must not be used.
 func TestTheOnlyOtherHolderIsDownWhenAStaleNodeReturns(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range staleDisks {
 		for how, behind := range map[string]func(*run, string) func(){"restarted": (*run).kill, "thawed": (*run).pause} {
 			t.Run(name+" and the third "+how, func(t *testing.T) {
@@ -77,6 +79,7 @@ func TestVouchingForTwoDisksOfThree(t *testing.T) {
 }
 
 func TestADamagedFileIsHealed(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{"tables": "*.sst", "write-ahead log": "*.log", "manifest": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			const node = "east-0"

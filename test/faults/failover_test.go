@@ -27,13 +27,12 @@ func (r *run) strand(region pb.Region) (last *pb.CommitResponse, heal func()) {
 	return last, heal
 }
 
-// loseEast strands some writes in East and then kills it.
+// loseEast strands some writes in East and then kills it. The link stays cut until East is back,
+// because TCP delivers even a dead process's last words once it can.
 func (r *run) loseEast() (last *pb.CommitResponse, restart func()) {
 	r.t.Helper()
 	last, heal := r.strand(east)
-	restart = r.kill("east")
-	heal()
-	return last, restart
+	return last, together(r.kill("east"), heal)
 }
 
 // returnAndFailBack requires a region that is back to own nothing until it is asked to.
@@ -50,6 +49,7 @@ func (r *run) returnAndFailBack(region pb.Region) {
 }
 
 func TestAutomaticFailover(t *testing.T) {
+	t.Parallel()
 	for name, disaster := range disasters {
 		for _, lost := range regions {
 			t.Run(lost.Name()+" "+name, func(t *testing.T) {
@@ -69,6 +69,7 @@ func TestAutomaticFailover(t *testing.T) {
 }
 
 func TestManualFailover(t *testing.T) {
+	t.Parallel()
 	for name, disaster := range disasters {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, local.Options{ManualFailover: true})
@@ -95,6 +96,7 @@ func TestManualFailover(t *testing.T) {
 
 // With the witness's vote no word of an operator's is needed, so P2 holds in full.
 func TestOrderedFailoverOfALiveRegion(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]bool{"linked": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, local.Options{})
@@ -110,6 +112,7 @@ func TestOrderedFailoverOfALiveRegion(t *testing.T) {
 }
 
 func TestNoFailoverFrom(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*run){
 		"a dead witness":                     func(r *run) { r.kill("witness") },
 		"a lost machine":                     func(r *run) { r.kill("east-0"); r.pause("west-0") },
@@ -176,6 +179,7 @@ func TestFailoverDuringADrain(t *testing.T) {
 
 // Any node may be the one that drives it, so each is killed, just after the decision.
 func TestATakeoverOutlivesItsDriver(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		node := fmt.Sprint("west-", i)
 		t.Run(node, func(t *testing.T) {
@@ -227,6 +231,7 @@ func TestFailoversBackAndForth(t *testing.T) {
 }
 
 func TestWitnessRestartsAtEachStep(t *testing.T) {
+	t.Parallel()
 	steps := []string{"before the loss", "during the silence", "after the decision", "after the takeover", "during the rejoin", "after reinstatement"}
 	for _, step := range steps {
 		t.Run(step, func(t *testing.T) {

@@ -49,8 +49,7 @@ func TestLedger(t *testing.T) {
 	for _, write := range writes {
 		acks = append(acks, r.must(east, write).GetCommit())
 	}
-	restart := r.kill("east")
-	heal()
+	restart := together(r.kill("east"), heal)
 
 	if next := r.write(west, eastShop, put("a", `"a9"`)); next.Seq != safe.Seq+1 {
 		t.Errorf("West went on from %v with %v", safe, next)

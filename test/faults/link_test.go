@@ -11,6 +11,7 @@ import (
 )
 
 func TestCut(t *testing.T) {
+	t.Parallel()
 	for name, options := range map[string]local.Options{"with a witness": {}, "two sites": {NoWitness: true}} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, options)
@@ -83,6 +84,7 @@ func (r *run) draining(region pb.Region) {
 }
 
 func TestFaultsInTheMiddleOfADrain(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(r *run, i int) (undo func()){
 		"the link is cut again": func(r *run, _ int) func() { return r.cut() },
 		"a sender is killed":    func(r *run, i int) func() { return r.kill(fmt.Sprint("east-", i)) },

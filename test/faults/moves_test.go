@@ -106,6 +106,7 @@ func TestATimeoutNeverForcesAMove(t *testing.T) {
 }
 
 func TestFailoverInTheMiddleOfAMove(t *testing.T) {
+	t.Parallel()
 	t.Run("the giver dies", func(t *testing.T) {
 		r := start(t, local.Options{})
 		r.interruptedMove()

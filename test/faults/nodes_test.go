@@ -83,6 +83,7 @@ func TestStutteringNode(t *testing.T) {
 }
 
 func TestPartitionsInsideARegion(t *testing.T) {
+	t.Parallel()
 	for name, blocks := range map[string][][2]int{
 		"one node apart":        {{0, 1}, {1, 0}, {0, 2}, {2, 0}},
 		"one node deaf":         {{1, 0}, {2, 0}},

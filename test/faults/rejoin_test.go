@@ -13,15 +13,19 @@ import (
 )
 
 func TestAStaleRegionStartedWhileCutOff(t *testing.T) {
-	for name, sever := range map[string]func(*run) func(){
-		"from the survivor": (*run).cut,
-		"from everyone":     func(r *run) func() { return r.isolate("east") },
+	t.Parallel()
+	for name, isolated := range map[string]bool{
+		"from the survivor": false,
+		"from everyone":     true,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, local.Options{})
-			last, restart := r.loseEast()
+			last, _ := r.strand(east)
+			restart := r.kill("east")
 			r.writesAll(west, allTenants(east)...)
-			sever(r)
+			if isolated {
+				r.block("east", "witness")
+			}
 			restart()
 			r.state(east, "fenced")
 			outlastLease()
@@ -56,6 +60,7 @@ func TestARegionFrozenBetweenCommitAndAnswer(t *testing.T) {
 }
 
 func TestCrashesInTheMiddleOfARejoin(t *testing.T) {
+	t.Parallel()
 	const writes = 200
 	for name, interrupt := range map[string]func(r *run, i int) func(){
 		"the whole stale region": func(r *run, _ int) func() { return r.kill("east") },
@@ -71,8 +76,8 @@ func TestCrashesInTheMiddleOfARejoin(t *testing.T) {
 				r.write(east, eastShop)
 			}
 			restart := r.kill("east")
-			heal()
 			r.writesAll(west, allTenants(east)...)
+			heal()
 			restart()
 			for i := range 3 {
 				r.status(east, "learns of the takeover", func(s *pb.StatusResponse) bool {

@@ -9,6 +9,14 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// dropConnections restarts a region's nodes in turn, so that what a cut held back never arrives.
+func (r *run) dropConnections(region pb.Region) {
+	for _, node := range r.nodes(region.Name()) {
+		r.kill(node)()
+		r.ready(node)
+	}
+}
+
 func (r *run) requireLost(report *history.Report, write *pb.CommitResponse) {
 	r.t.Helper()
 	if report.Lost == 0 {
@@ -20,6 +28,7 @@ func (r *run) requireLost(report *history.Report, write *pb.CommitResponse) {
 }
 
 func TestReseedARegionThatLostItsDisks(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		options   local.Options
 		takenOver bool // before it is back
@@ -34,10 +43,12 @@ func TestReseedARegionThatLostItsDisks(t *testing.T) {
 			gone, heal := r.strand(east)
 			whole := r.loseDisks(east)
 			restart := r.wipe("east")
-			heal()
 			if c.takenOver {
 				r.writesAll(west, allTenants(east)...)
+			} else {
+				r.dropConnections(west)
 			}
+			heal()
 			restart()
 			r.must(east, read(eastShop, "note", safe.Token))
 			r.settled()
@@ -50,6 +61,7 @@ func TestReseedARegionThatLostItsDisks(t *testing.T) {
 }
 
 func TestReseedARegionFromOldDisks(t *testing.T) {
+	t.Parallel()
 	t.Run("older than what the other has", func(t *testing.T) {
 		r := start(t, local.Options{ManualFailover: true})
 		r.saveDisks("east")
@@ -58,6 +70,7 @@ func TestReseedARegionFromOldDisks(t *testing.T) {
 		gone, heal := r.strand(east)
 		whole := r.loseDisks(east)
 		restart := r.rollBack("east")
+		r.dropConnections(west)
 		heal()
 		restart()
 		r.must(east, read(eastShop, "note", safe.Token))
@@ -72,8 +85,8 @@ func TestReseedARegionFromOldDisks(t *testing.T) {
 		gone := r.write(east, eastShop)
 		whole := r.loseDisks(east)
 		restart := r.rollBack("east")
-		heal()
 		r.writesAll(west, allTenants(east)...)
+		heal()
 		restart()
 		r.settled()
 		whole()

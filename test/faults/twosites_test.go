@@ -13,6 +13,7 @@ import (
 var twoSites = local.Options{NoWitness: true}
 
 func TestTwoSitesFailOverOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"killed", "frozen"} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, twoSites)
@@ -79,6 +80,7 @@ func TestEachSideTakesOverFromTheOther(t *testing.T) {
 }
 
 func TestATenantCreatedOnBothSidesOfACut(t *testing.T) {
+	t.Parallel()
 	const tenants = 16
 	t.Run("has one creator", func(t *testing.T) {
 		r := start(t, twoSites)
