@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -14,8 +15,12 @@ import (
 // servingPatience is how long WaitServing gives any one process.
 const servingPatience = 2 * time.Minute
 
-// WaitServing returns once every process that runs has been seen ready, and every such node has said
-// that its region serves, with all its shards and with the link up.
+// statusesAsked is how many nodes of a region are asked for its status. Each that is asked connects
+// to all the others, which in a large cluster would be most of the work of starting.
+const statusesAsked = 12
+
+// WaitServing returns once every process that runs has been seen ready, and the nodes have said that
+// their region serves, with all its shards and with the link up.
 func (c *Cluster) WaitServing(ctx context.Context) error { return c.waitServing(ctx, false) }
 
 func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
@@ -32,9 +37,13 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 	if layout.Witness != nil {
 		processes = append(processes, *layout.Witness)
 	}
+	var asked []Node
+	for _, nodes := range layout.Regions {
+		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)
+	}
 	for _, p := range processes {
 		for deadline := time.Now().Add(servingPatience); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
-			reason := probe(ctx, client, layout.Token, p)
+			reason := probe(ctx, client, layout.Token, p, slices.Contains(asked, p))
 			if reason == nil {
 				break
 			}
@@ -52,10 +61,10 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 }
 
 // probe says why a process does not serve.
-func probe(ctx context.Context, client *http.Client, token string, p Node) error {
+func probe(ctx context.Context, client *http.Client, token string, p Node, askStatus bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || p.Name == witness {
+	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || !askStatus {
 		return err
 	}
 	body, err := get(ctx, client, token, p.HTTP+"/v1/status")

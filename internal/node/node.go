@@ -61,13 +61,13 @@ func Run(ctx context.Context, c Config) (err error) {
 	var running *core.Core
 	p.Call(func() { running, err = n.startCore(p) })
 	if err != nil {
-		p.Close()
+		p.Close(func() {})
 		return err
 	}
 	n.registry.MustRegister(&gauges{process: p, core: running})
 	err = n.serve(ctx, running)
-	p.Close()
-	return errors.Join(err, running.Close())
+	p.Close(func() { err = errors.Join(err, running.Close()) })
+	return err
 }
 
 // claimFolder locks the data folder for as long as the file is open.

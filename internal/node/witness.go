@@ -37,7 +37,7 @@ func RunWitness(ctx context.Context, c Common) error {
 	if err != nil {
 		return err
 	}
-	defer p.Close()
+	defer p.Close(func() {})
 	var w *witness.Witness
 	p.Call(func() { w = witness.New(p) })
 

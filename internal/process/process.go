@@ -62,10 +62,12 @@ func Start(c Config) (*Process, error) {
 	return p, nil
 }
 
-// Close stops the loop, hangs up, and waits for the work that Go began. No callback runs after it,
-// so its caller may then touch what belonged to the loop.
-func (p *Process) Close() {
+// Close stops the loop, waits for the work that Go began, and then runs last, which has all that
+// belonged to the loop to itself. What last sends goes out, if it can at once, before the process hangs up.
+func (p *Process) Close(last func()) {
 	p.loop.stop()
+	p.workers.all.Wait()
+	last()
 	p.transport.stop()
 	p.workers.stop()
 }

@@ -21,6 +21,7 @@ type subject struct {
 	*Process
 	inbox chan received
 	close func()
+	last  func()
 
 	logMutex sync.Mutex
 	log      bytes.Buffer
@@ -33,7 +34,7 @@ type received struct {
 
 func start(t testing.TB, name string, site machine.Site, changes ...func(*Config)) *subject {
 	t.Helper()
-	s := &subject{inbox: make(chan received, 100_000)}
+	s := &subject{inbox: make(chan received, 100_000), last: func() {}}
 	c := Config{Cluster: "test", Shards: 8, Name: name, Peer: machine.Peer{Site: site, Address: "127.0.0.1:0"}, Log: slog.New(slog.NewTextHandler(s, nil))}
 	for _, change := range changes {
 		change(&c)
@@ -44,7 +45,7 @@ func start(t testing.TB, name string, site machine.Site, changes ...func(*Config
 	c.Peer.Address = c.Listener.Addr().String()
 	s.Process, err = Start(c)
 	must(t, err)
-	s.close = sync.OnceFunc(s.Close)
+	s.close = sync.OnceFunc(func() { s.Close(s.last) })
 	t.Cleanup(s.close)
 	s.Call(func() {
 		for topic := range topicNames {

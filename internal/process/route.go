@@ -25,6 +25,7 @@ type route struct {
 	cancel    context.CancelFunc
 	wake      chan struct{}
 	used      atomic.Bool
+	unsent    atomic.Int64 // frames queued or being written
 
 	mutex      sync.Mutex
 	queue      []frame
@@ -54,6 +55,7 @@ func (r *route) send(f frame) {
 	}
 	r.queue = append(r.queue, f)
 	r.queued += f.weight()
+	r.unsent.Add(1)
 	signal(r.wake)
 }
 
@@ -95,9 +97,12 @@ func (r *route) run() {
 		for _, f := range frames {
 			r.transport.metrics.topic(f.topic).count(f, sent)
 		}
+		r.unsent.Add(-int64(len(frames)))
 		clear(frames)
 	}
 }
+
+func (r *route) sending() bool { return r.unsent.Load() > 0 && r.current() != nil }
 
 // current returns the route's connection, if it has one that is open.
 func (r *route) current() *connection {

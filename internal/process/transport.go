@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	idlePeriod = time.Minute
 	// mostHandshakes bounds the connections that have not yet said who they are.
 	mostHandshakes = 1024
+	// lingerWait is how long a process that closes waits for its last messages to be written.
+	lingerWait = time.Second
 	// complaintGap spaces out the log's lines about peers who were refused, since they keep trying.
 	complaintGap = 10 * time.Second
 )
@@ -167,8 +171,14 @@ func (t *transport) closeUnused() {
 }
 
 func (t *transport) stop() {
-	t.cancel()
 	_ = t.config.Listener.Close()
+	t.mutex.Lock()
+	routes := slices.Collect(maps.Values(t.routes))
+	t.mutex.Unlock()
+	for deadline := time.Now().Add(lingerWait); slices.ContainsFunc(routes, (*route).sending) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	t.cancel()
 	t.running.Wait()
 }
 

@@ -85,6 +85,16 @@ func TestARestartedPeerIsReachedInItsNewLife(t *testing.T) {
 	}
 }
 
+func TestLastWordsArrive(t *testing.T) {
+	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
+	a.reach(t, b, machine.TopicPulse)
+	a.last = func() { a.Send(b.self.Peer, machine.TopicPulse, []byte("farewell")) }
+	a.close()
+	if got := b.next(t); string(got.body) != "farewell" {
+		t.Errorf("got %q", got.body)
+	}
+}
+
 func TestAStuckPeerCostsBoundedMemoryAndSparesOtherLanes(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
 	a.reach(t, b, machine.TopicSnapshot)
