@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,7 @@ type Server struct {
 	http    *http.Server
 	grpc    *grpc.Server
 	batches chan func() // for the workers
+	workers sync.WaitGroup
 
 	draining context.Context // ends when Shutdown starts
 	drain    context.CancelFunc
@@ -83,7 +85,7 @@ func New(config Config) *Server {
 	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue
 	// forms in front of them, and not in Go's scheduler in front of the core's loop.
 	for range 4 * runtime.GOMAXPROCS(0) {
-		go s.work()
+		s.workers.Go(s.work)
 	}
 	return s
 }
@@ -121,6 +123,7 @@ func (s *Server) ServeGRPCOn(listener net.Listener) error {
 
 // Shutdown refuses new requests and lets those under way finish, until the context ends. Call it once.
 func (s *Server) Shutdown(ctx context.Context) {
+	defer s.workers.Wait() // They may be reading a store that is about to close.
 	defer close(s.stopped)
 	s.drain()
 	defer context.AfterFunc(ctx, s.grpc.Stop)()
