@@ -20,7 +20,7 @@ const servingPatience = 2 * time.Minute
 const statusesAsked = 12
 
 // WaitServing returns once every process that runs has been seen ready, and the nodes have said that
-// their region serves, with all its shards and with the link up.
+// their region serves, with every shard settled and the link up.
 func (c *Cluster) WaitServing(ctx context.Context) error { return c.waitServing(ctx, false) }
 
 func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
@@ -67,17 +67,24 @@ func probe(ctx context.Context, client *http.Client, token string, p Node, askSt
 	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || !askStatus {
 		return err
 	}
-	body, err := get(ctx, client, token, p.HTTP+"/v1/status")
+	body, err := get(ctx, client, token, p.HTTP+"/v1/status?shards=true")
 	if err != nil {
 		return err
 	}
+	type shard struct{ Settled bool }
 	var status struct {
 		State        string
 		Link         struct{ Up bool }
 		ShardsSilent int `json:"shards_silent"`
+		Shards       []shard
+		Alarms       []string
 	}
-	if json.Unmarshal(body, &status) != nil || status.State != "serving" || !status.Link.Up || status.ShardsSilent > 0 {
-		return fmt.Errorf("its status is %s", strings.TrimSpace(string(body)))
+	if err := json.Unmarshal(body, &status); err != nil {
+		return err
+	}
+	settled := status.ShardsSilent == 0 && !slices.Contains(status.Shards, shard{Settled: false})
+	if status.State != "serving" || !status.Link.Up || !settled {
+		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up, settled, status.Alarms)
 	}
 	return nil
 }

@@ -106,14 +106,18 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
 	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
-	s.gauge("homeport_region_alarms", "Things that need an operator. homeport status names them.", float64(len(status.Alarms)))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
 	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is.", status.Link.GetLagSeconds())
 	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
 }
 
 func (s sink) node(v *core.Vitals) {
-	behind := 0
+	behind, halted := 0, 0
+	for _, shard := range v.Led {
+		if shard.Alarm != "" {
+			halted++
+		}
+	}
 	for _, c := range v.Copies {
 		if !c.Status.Ready {
 			behind++
@@ -123,6 +127,7 @@ func (s sink) node(v *core.Vitals) {
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
 	s.gauge("homeport_copies_behind", "Those that are still catching up.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
+	s.gauge("homeport_shards_halted", "Those that stopped on a log entry that broke a tenant's order.", float64(halted))
 	s.gauge("homeport_store_stalled", "1 while syncs hang or are very slow.", truth(v.Pressure.Stalled))
 	s.gauge("homeport_store_strained", "1 while compaction is behind.", truth(v.Pressure.Strained))
 	if v.Pressure.DiskTotal > 0 {
