@@ -1,0 +1,29 @@
+# A node's settings, for /etc/homeport/node.yaml. Each key is a flag of `homeport node`; see its --help.
+
+# This machine.
+name: east-0
+zone: a # a shard's three copies go to different zones, where there are three
+peer: 10.0.1.10:7102 # the addresses that others dial
+http: 10.0.1.10:7100
+grpc: 10.0.1.10:7101
+# bind: 0.0.0.0      # where to listen, if those addresses are not the machine's own
+data: /var/lib/homeport
+# memory: 4GiB       # by default half of the machine's, up to 8GiB
+
+# This region: the same on all its nodes. The founders are the nodes that it was created with.
+region: east
+founders:
+  - east-0=10.0.1.10:7102
+  - east-1=10.0.1.11:7102
+  - east-2=10.0.1.12:7102
+far: [10.0.2.10:7102, 10.0.2.11:7102, 10.0.2.12:7102] # a few nodes of the other region
+
+# The cluster: the same everywhere. The name and the shard count can never change.
+cluster: tidewell
+shards: 48
+witness: 10.0.3.10:7102 # leave it out to run on two sites
+certs: /etc/homeport/certs
+admin-token-file: /etc/homeport/admin.token
+log-format: json
+# manual-failover: false
+# replace-after: 5m
