@@ -63,8 +63,9 @@ type call struct {
 	region   *region
 	node     *node // of the latest attempt
 	attempts int
-	misses   int  // times that it found its region unavailable, sent or not
-	unknown  bool // some attempt may have been applied
+	misses   int       // times that it found its region unavailable, sent or not
+	unknown  bool      // some attempt may have been applied
+	earlier  *pb.Error // why the attempt before was refused
 }
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process

@@ -51,6 +51,10 @@ func (k *call) refused(refusal *pb.Error) {
 		return
 	}
 	now := time.Now()
+	if k.earlier != nil && now.After(k.deadline) {
+		refusal = k.earlier // a node may hold an attempt for a second before it says the same again
+	}
+	k.earlier = refusal
 	pause, again := k.plan(refusal.Code, now)
 	// An attempt that the deadline cuts short would only replace a refusal that says why with one that does not.
 	if !again || now.Add(pause+lastChance).After(k.deadline) {
