@@ -18,7 +18,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 		return nil, err
 	}
 	if c.ExternalFaults = externalFaults; !externalFaults {
-		if c.Faults, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {
+		if c.Inflict, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 }
 
 // openFaults makes sure that the workload's faults can be made, before the load takes its time.
-func openFaults(w *workload.Workload, layout *local.Layout, dir string) (Faults, error) {
+func openFaults(w *workload.Workload, layout *local.Layout, dir string) (func(workload.Event) error, error) {
 	faults := slices.DeleteFunc(w.Schedule(), workload.Event.IsOrder)
 	if len(faults) == 0 {
 		return nil, nil
@@ -67,5 +67,25 @@ func openFaults(w *workload.Workload, layout *local.Layout, dir string) (Faults,
 	if err != nil {
 		return nil, fmt.Errorf("the workload has faults, which need a local cluster or --external-faults: %w", err)
 	}
-	return cluster, nil
+	return func(e workload.Event) error { return inflictLocally(cluster, e) }, nil
+}
+
+func inflictLocally(cluster *local.Cluster, e workload.Event) error {
+	switch e.Do {
+	case workload.Cut:
+		return cluster.Cut()
+	case workload.IsolateRegion:
+		return cluster.Isolate(e.Target())
+	case workload.KillRegion, workload.KillNode:
+		return cluster.Kill(e.Target())
+	case workload.WipeNode:
+		return cluster.Wipe(e.Target())
+	case workload.StartRegion, workload.StartNode:
+		return cluster.Start(e.Target())
+	case workload.PauseRegion, workload.PauseNode:
+		return cluster.Pause(e.Target())
+	case workload.ResumeRegion, workload.ResumeNode:
+		return cluster.Resume(e.Target())
+	}
+	return cluster.Heal()
 }

@@ -14,18 +14,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Faults breaks and mends a cluster, as a local one can. A target is a region or a node, such as "east-0".
-type Faults interface {
-	Cut() error
-	Isolate(region string) error
-	Heal() error
-	Kill(target string) error
-	Wipe(node string) error
-	Start(target string) error
-	Pause(target string) error
-	Resume(target string) error
-}
-
 // direct carries out the workload's events on time. At the end, or when interrupted, it undoes the
 // faults that are left: the regions must meet to be compared.
 func (r *run) direct(ctx context.Context) error {
@@ -94,26 +82,7 @@ func (r *run) inflict(e workload.Event) error {
 	case workload.StartRegion, workload.ResumeRegion, workload.StartNode, workload.ResumeNode:
 		w.stopped.Store(false)
 	}
-	var err error
-	switch e.Do {
-	case workload.Cut:
-		err = r.Faults.Cut()
-	case workload.Heal:
-		err = r.Faults.Heal()
-	case workload.IsolateRegion:
-		err = r.Faults.Isolate(e.Target())
-	case workload.KillRegion, workload.KillNode:
-		err = r.Faults.Kill(e.Target())
-	case workload.WipeNode:
-		err = r.Faults.Wipe(e.Target())
-	case workload.StartRegion, workload.StartNode:
-		err = r.Faults.Start(e.Target())
-	case workload.PauseRegion, workload.PauseNode:
-		err = r.Faults.Pause(e.Target())
-	case workload.ResumeRegion, workload.ResumeNode:
-		err = r.Faults.Resume(e.Target())
-	}
-	if err != nil {
+	if err := r.Inflict(e); err != nil {
 		return fmt.Errorf("%v: %w", e, err)
 	}
 	return nil

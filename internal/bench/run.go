@@ -38,8 +38,8 @@ type Config struct {
 	Target   Target
 	// TwoSites says that the cluster has no witness.
 	TwoSites bool
-	// Faults carries out the events of links and processes, unless they are left to someone else.
-	Faults         Faults
+	// Inflict carries out the events of links and processes, unless they are left to someone else.
+	Inflict        func(workload.Event) error
 	ExternalFaults bool
 	// Meter returns the CPU time that all the servers have used, and the memory of the largest.
 	Meter func(context.Context) (cpuSeconds float64, memoryBytes uint64)

@@ -36,6 +36,7 @@ type sending struct {
 	// timed is false for a repeat, and once the buyer has given up.
 	timed   bool
 	inDoubt bool // an attempt may have been applied
+	sentFar bool
 }
 
 func (p *pacer) startWrite(op operation, k kind) {
@@ -126,14 +127,15 @@ func (w *write) repeat(op operation) {
 }
 
 func (s *sending) dispatch() {
-	s.send(s.write.request, s.far() && s.run.regions[s.region].parted.Load(), s.answered)
+	s.sentFar = s.far()
+	s.send(s.write.request, s.sentFar && s.run.regions[s.region].parted.Load(), s.answered)
 }
 
 func (s *sending) answered(result client.Result) {
 	defer s.run.unanswered.Add(-1)
 	w, refusal := s.write, result.Err
 	if refusal == nil {
-		s.acknowledged(result.Response.GetCommit())
+		s.acknowledged(result.Response.GetCommit(), result.Attempts > 1)
 		return
 	}
 	series := results.Write
@@ -179,13 +181,14 @@ func (s *sending) settleLater() {
 	})
 }
 
-func (s *sending) acknowledged(ack *pb.CommitResponse) {
+func (s *sending) acknowledged(ack *pb.CommitResponse, retried bool) {
 	t, w := s.tenant, s.write
 	written := token{text: ack.GetToken(), at: oracle.Position{Epoch: ack.GetEpoch(), Seq: ack.GetSeq()}, key: w.Keys[0]}
 	t.learnEpoch(written.at.Epoch)
 	switch {
 	case !s.timed:
-	case s.region != ownerOf(written.at.Epoch):
+	// A far write that is retried through a takeover ends up at the owner, but that is not why it waited.
+	case s.region != ownerOf(written.at.Epoch) || s.sentFar && retried:
 		s.record(results.FarWrite, served, "")
 	default:
 		s.record(results.Write, served, "")

@@ -14,7 +14,7 @@ const (
 	plotWidth   = 900
 	plotLeft    = 64
 	plotRight   = plotWidth - 20
-	plotTop     = 96
+	plotTop     = 112
 	panelHeight = 150
 	panelStep   = panelHeight + 52
 	// mostPoints of a line are drawn. Each stands for the worst of the seconds in it.
@@ -150,24 +150,29 @@ func (c *canvas) markEvents(bottom int) {
 			events = append(events, e.Event)
 		}
 	}
-	for i, e := range events {
+	var rows [3]float64 // where the last label of each ends
+	for _, e := range events {
 		if e.AtS >= c.length {
 			continue
 		}
-		x, y, anchor, gap := c.x(e.AtS), 60+i%2*13, "start", 4.0
-		if x > plotRight-110 {
-			anchor, gap = "end", -4
+		x, width := c.x(e.AtS), 6.2*float64(len(e.String()))
+		left := min(x+4, plotWidth-width)
+		row := slices.IndexFunc(rows[:], func(end float64) bool { return end < left })
+		if row < 0 {
+			row = slices.Index(rows[:], slices.Min(rows[:]))
 		}
+		rows[row] = left + width
+		y := 60 + 13*row
 		c.add(`<path d="M%.1f %dV%d" stroke="#999" stroke-dasharray="3 3"/>`, x, y-9, bottom)
-		c.add(`<text x="%.1f" y="%d" text-anchor="%s" font-size="11">%s</text>`, x+gap, y, anchor, html.EscapeString(e.String()))
+		c.add(`<text x="%.1f" y="%d" font-size="11">%s</text>`, left, y, html.EscapeString(e.String()))
 	}
 }
 
 func (c *canvas) drawPanel(p panel, top int) {
 	c.add(`<text x="%d" y="%d" font-weight="600" fill="#111">%s</text>`, plotLeft, top-8, p.title)
-	c.add(`<text x="%d" y="%d" text-anchor="end">`, plotRight, top-8)
+	fmt.Fprintf(c, `<text x="%d" y="%d" text-anchor="end">`, plotRight, top-8)
 	for _, l := range slices.Backward(p.lines) {
-		c.add(`<tspan dx="12" fill="%s">&#9632; %s</tspan>`, l.colour, l.name)
+		fmt.Fprintf(c, `<tspan fill="%s">&#8195;&#9632; %s</tspan>`, l.colour, l.name)
 	}
 	c.add(`</text>`)
 	ticks, height := p.scale()
