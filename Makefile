@@ -48,3 +48,20 @@ alerts:
 # Checks the protocol's models, and that each breaks without any one of its rules. Needs spin and gcc.
 model:
 	model/check
+
+.PHONY: bench compare
+
+# A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/benchmark.md.
+bench: SCALE ?= 0.1
+bench: WORKLOAD ?= workloads/short-peak.json
+bench: BASE_PORT ?= 8100
+bench: build
+	@dir=$$(mktemp -d) && trap 'bin/homeport local down --dir "$$dir" >/dev/null; rm -rf "$$dir"' EXIT && trap 'exit 1' INT TERM && \
+	bin/homeport local up --dir "$$dir" --base-port $(BASE_PORT) --tls --detach >/dev/null && \
+	bin/homeport bench --cluster "$$dir/cluster.json" --workload $(WORKLOAD) --scale $(SCALE) \
+		--json bin/bench.json --raw bin/bench.raw.gz
+
+# Beside the baseline commit and PostgreSQL, on Debian or Ubuntu. For more choices: compare/run -h
+compare: ROUNDS ?= 1
+compare:
+	compare/run -rounds $(ROUNDS)

@@ -1,0 +1,142 @@
+// Compare measures Homeport beside its own first version and beside PostgreSQL: the same generator,
+// the same checks and the same cores for each. The script `run` gets what it needs and starts it.
+package main
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/bench"
+	"tidewell.dev/homeport/internal/bench/workload"
+)
+
+//go:embed trials
+var trialFiles embed.FS
+
+var (
+	binary   = flag.String("homeport", "", "the build to measure")
+	baseline = flag.String("baseline", "", "the build of the baseline tag")
+	rounds   = flag.Int("rounds", 1, "how often to run each system, in turn")
+	only     = flag.String("trials", "traffic,one-tenant,drain,http", "the trials to run")
+	cores    = flag.Int("cores", 8, "the cores of each system's servers; at most half the machine's")
+	basePort = flag.Int("base-port", 8100, "the first of the 1,000 ports that it may use")
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := compare(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "compare:", err)
+		os.Exit(1)
+	}
+}
+
+func compare(ctx context.Context) error {
+	at, err := chooseCores()
+	if err != nil {
+		return err
+	}
+	systems := []system{homeport("Homeport", *binary), postgresql("PostgreSQL", false), postgresql("PostgreSQL, grouped", true)}
+	if *baseline != "" {
+		systems = slices.Insert(systems, 1, homeport("baseline", *baseline))
+	}
+	found, overHTTP := findings{}, ""
+	for range *rounds {
+		for trial := range strings.SplitSeq(*only, ",") {
+			if trial == "http" {
+				err = withCluster(ctx, systems[0], at, "traffic", func(at site, c bench.Config) error {
+					lines, err := plainHTTP(ctx, at, c)
+					overHTTP += lines
+					return err
+				})
+			} else {
+				err = runTrial(ctx, trial, systems, at, found)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	fmt.Printf("\nEach system's servers had %d cores.\n\n", at.cores)
+	found.print(os.Stdout, systems)
+	if overHTTP != "" {
+		fmt.Print("\nHomeport over plain HTTP, with 128 connections of wrk to one node:\n", overHTTP)
+	}
+	return nil
+}
+
+func runTrial(ctx context.Context, trial string, systems []system, at site, found findings) error {
+	for _, s := range systems {
+		if err := withCluster(ctx, s, at, trial, func(_ site, c bench.Config) error {
+			raw, err := bench.Run(ctx, c)
+			if err != nil {
+				return err
+			}
+			report := raw.Report()
+			report.Summarize(os.Stderr)
+			found.add(s, report)
+			return raw.Verdict.Err()
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withCluster gives measure a fresh cluster and a trial's workload, and leaves nothing behind.
+func withCluster(ctx context.Context, s system, at site, trial string, measure func(site, bench.Config) error) error {
+	fmt.Fprintf(os.Stderr, "\n== %s: %s\n", trial, s.name)
+	content, err := trialFiles.ReadFile("trials/" + trial + ".json")
+	if err != nil {
+		return fmt.Errorf("there is no trial %q", trial)
+	}
+	c := bench.Config{Patience: 10 * time.Minute, Progress: os.Stderr}
+	if c.Workload, err = workload.Parse(content); err != nil {
+		return err
+	}
+	if at.dir, err = os.MkdirTemp("", "homeport-compare-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(at.dir)
+	stop, err := s.start(ctx, at, &c)
+	if err == nil {
+		err = errors.Join(measure(at, c), stop())
+	}
+	if err != nil {
+		return fmt.Errorf("%s, %s: %w", trial, s.name, err)
+	}
+	return nil
+}
+
+// chooseCores gives the servers the last of the cores that this process may use.
+func chooseCores() (site, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return site{}, err
+	}
+	var cpus []string
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, strconv.Itoa(cpu))
+		}
+	}
+	n := min(*cores, len(cpus)/2)
+	if n < 1 {
+		return site{}, errors.New("it takes a core for the servers and one for the generator")
+	}
+	others := len(cpus) - n
+	return site{basePort: *basePort, cores: n, cpus: strings.Join(cpus[others:], ","), otherCPUs: strings.Join(cpus[:others], ",")}, nil
+}

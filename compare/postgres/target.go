@@ -1,0 +1,196 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Connections to each region. A tenant keeps to one writer, so no write ever waits for a lock.
+const (
+	writers = 16
+	readers = 4
+)
+
+// Target answers the benchmark's requests from a new cluster. Tokens and ETags are sequence numbers.
+type Target struct {
+	regions [pb.West + 1]connections
+	owners  sync.Map // by tenant
+	logs    [pb.West + 1]growth
+}
+
+type connections struct {
+	writers, readers []*pipeline
+	admin            *pipeline
+}
+
+// Connect returns a target that works until the context ends. If grouped, the writes that wait for
+// a connection share one transaction. That takes a single process through which all of a tenant's
+// writes pass, but it is the most that a client can do for PostgreSQL.
+func (c *Cluster) Connect(ctx context.Context, grouped bool) (*Target, error) {
+	t := new(Target)
+	for _, region := range regions {
+		var all []*pipeline
+		for i := range writers + readers + 1 {
+			conn, err := pgx.Connect(ctx, c.address(region))
+			if err != nil {
+				return nil, err
+			}
+			p := &pipeline{
+				conn: conn, queue: make(chan statement, mostQueued), prepared: map[string]*pgconn.StatementDescription{},
+				grouped: grouped || i >= writers,
+			}
+			all = append(all, p)
+			go p.serve(ctx)
+		}
+		t.regions[region] = connections{writers: all[:writers], readers: all[writers : writers+readers], admin: all[writers+readers]}
+	}
+	return t, nil
+}
+
+// query is a statement in each owner's schema.
+type query [pb.West + 1]string
+
+func inSchemas(sql string) query {
+	return query{pb.East: strings.ReplaceAll(sql, "{owner}", "east"), pb.West: strings.ReplaceAll(sql, "{owner}", "west")}
+}
+
+var (
+	createQuery = inSchemas(`INSERT INTO {owner}.tenants VALUES ($1, $2)`)
+	writeQuery  = inSchemas(`SELECT {owner}.write($1, $2, $3, $4, $5, $6)`)
+	// A read returns the tenant's seq too, which is its token.
+	getQuery = inSchemas(`SELECT t.seq, r.seq, r.value FROM {owner}.tenants t
+		LEFT JOIN {owner}.records r ON r.tenant = $1 AND r.key = $2 WHERE t.tenant = $1`)
+	listQuery = inSchemas(`SELECT t.seq, r.seq, r.value, r.key FROM {owner}.tenants t
+		LEFT JOIN (SELECT * FROM {owner}.records WHERE tenant = $1 AND key >= $2 AND key < $3 ORDER BY key LIMIT $4) r ON true
+		WHERE t.tenant = $1`)
+)
+
+// epochOf returns the one epoch that a region's tenants have here, since they never move.
+func epochOf(owner pb.Region) uint64 { return uint64(owner) }
+
+// Send implements the benchmark's target.
+func (t *Target) Send(call client.Call) {
+	found, _ := t.owners.Load(call.Request.Tenant())
+	owner, known := found.(pb.Region)
+	switch body := call.Request.Body.(type) {
+	case *pb.Request_CreateTenant:
+		t.create(&call, body.CreateTenant)
+	case *pb.Request_Status:
+		t.status(&call)
+	case *pb.Request_Digest:
+		t.digest(&call)
+	case *pb.Request_ListStranded:
+		call.Done(client.Result{Response: &pb.Response{}}) // there are no takeovers
+	default:
+		switch {
+		case !known:
+			refuse(&call, pb.Code_CODE_TENANT_NOT_FOUND)
+		case call.Request.GetCommit() != nil:
+			t.commit(&call, owner, call.Request.GetCommit())
+		case call.Request.GetGet() != nil:
+			t.get(&call, owner, call.Request.GetGet())
+		case call.Request.GetList() != nil:
+			t.list(&call, owner, call.Request.GetList())
+		default:
+			refuse(&call, pb.Code_CODE_INVALID)
+		}
+	}
+}
+
+func refuse(call *client.Call, code pb.Code) { call.Done(client.Result{Err: &pb.Error{Code: code}}) }
+
+func number(text []byte) uint64 {
+	n, _ := strconv.ParseUint(string(text), 10, 64)
+	return n
+}
+
+func pick(pipelines []*pipeline, tenant string) *pipeline {
+	return pipelines[pb.ShardOf(tenant, len(pipelines))]
+}
+
+func (t *Target) create(call *client.Call, r *pb.CreateTenantRequest) {
+	pick(t.regions[r.Home].writers, r.Tenant).enqueue(statement{createQuery[r.Home], []any{r.Tenant, epochOf(r.Home)}, func([][][]byte) {
+		t.owners.Store(r.Tenant, r.Home)
+		created := &pb.CreateTenantResponse{Tenant: &pb.Tenant{Name: r.Tenant, Home: r.Home, Owner: r.Home, Epoch: epochOf(r.Home)}}
+		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: created}}})
+	}, call})
+}
+
+func (t *Target) commit(call *client.Call, owner pb.Region, r *pb.CommitRequest) {
+	keys, documents := make([]string, len(r.Ops)), make([]string, len(r.Ops))
+	for i, op := range r.Ops {
+		keys[i], documents[i] = op.Key, string(op.Value)
+	}
+	var condition *uint64
+	if first := r.Ops[0]; first.IfAbsent || first.IfMatch != "" {
+		condition = new(number([]byte(first.IfMatch)))
+	}
+	args := []any{r.Tenant, epochOf(owner), r.IdempotencyKey, keys, documents, condition}
+	pick(t.regions[owner].writers, r.Tenant).enqueue(statement{writeQuery[owner], args, func(rows [][][]byte) {
+		seq := rows[0][0]
+		if seq == nil {
+			refuse(call, pb.Code_CODE_PRECONDITION_FAILED)
+			return
+		}
+		ack := &pb.CommitResponse{Token: string(seq), Etag: string(seq), Epoch: epochOf(owner), Seq: number(seq)}
+		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_Commit{Commit: ack}}})
+	}, call})
+}
+
+// read runs a query whose first column is the tenant's seq, again and again until that reaches the token.
+func (t *Target) read(call *client.Call, tenant, after, sql string, args []any, answer func(seq uint64, rows [][][]byte)) {
+	const pollGap = 5 * time.Millisecond
+	deadline, reader := time.Now().Add(limits.DefaultTokenWait), pick(t.regions[call.Prefer].readers, tenant)
+	s := statement{sql: sql, args: args, call: call}
+	s.rows = func(rows [][][]byte) {
+		switch {
+		case len(rows) > 0 && (after == "" || number(rows[0][0]) >= number([]byte(after))):
+			answer(number(rows[0][0]), rows)
+		case time.Now().After(deadline):
+			refuse(call, pb.Code_CODE_NOT_CAUGHT_UP)
+		default:
+			time.AfterFunc(pollGap, func() { reader.enqueue(s) })
+		}
+	}
+	reader.enqueue(s)
+}
+
+func (t *Target) get(call *client.Call, owner pb.Region, r *pb.GetRequest) {
+	t.read(call, r.Tenant, r.After, getQuery[owner], []any{r.Tenant, r.Key}, func(seq uint64, rows [][][]byte) {
+		if rows[0][1] == nil {
+			call.Done(client.Result{Err: &pb.Error{Code: pb.Code_CODE_NOT_FOUND, Epoch: epochOf(owner), Seq: seq}})
+			return
+		}
+		found := &pb.GetResponse{Etag: string(rows[0][1]), Value: rows[0][2], Epoch: epochOf(owner), Seq: seq}
+		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_Get{Get: found}}})
+	})
+}
+
+func (t *Target) list(call *client.Call, owner pb.Region, r *pb.ListRequest) {
+	// The first and the last characters of the C collation that no key has.
+	const least, greatest = "!", "~"
+	args := []any{r.Tenant, cmp.Or(r.Cursor, r.Prefix), r.Prefix + greatest, r.Limit}
+	t.read(call, r.Tenant, r.After, listQuery[owner], args, func(seq uint64, rows [][][]byte) {
+		page := &pb.ListResponse{Epoch: epochOf(owner), Seq: seq, Token: string(rows[0][0])}
+		for _, row := range rows {
+			if row[1] != nil {
+				page.Items = append(page.Items, &pb.Record{Etag: string(row[1]), Value: row[2], Key: string(row[3])})
+			}
+		}
+		if len(page.Items) == int(r.Limit) {
+			page.Next = page.Items[r.Limit-1].Key + least
+		}
+		call.Done(client.Result{Response: &pb.Response{Body: &pb.Response_List{List: page}}})
+	})
+}
