@@ -29,6 +29,7 @@ type cluster struct {
 	t          *testing.T
 	nodes      []*node
 	placements [][]string // by group
+	withheld   bool       // from nodes that start
 	blocked    map[[2]string]bool
 
 	history      [][]string // by group: what any copy has applied at each place
@@ -105,7 +106,9 @@ func (c *cluster) start(nodes ...*node) {
 			c.t.Fatal(err)
 		}
 		for id := range c.placements {
-			c.tell(n, GroupID(id))
+			if !c.withheld {
+				c.tell(n, GroupID(id))
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -57,7 +58,11 @@ func (g *Group) voters() []string {
 	for _, r := range pending {
 		asked = union(asked, r.Voters)
 	}
-	// asked grows as answers name more voters. A stranger's report is never read.
+	if len(asked) == 0 {
+		// An empty copy that has not been placed knows of nobody, but the others know of it.
+		asked = slices.Sorted(maps.Keys(g.reports))
+	}
+	// asked grows as answers name more voters. Other reports may be from copies that have left.
 	for i := 0; i < len(asked); i++ {
 		r := g.answer(asked[i])
 		if r == nil {

@@ -31,6 +31,21 @@ func TestAGroupFormsOnlyWithAllItsNodes(t *testing.T) {
 	c.wantRestarts(true)
 }
 
+func TestAGroupThatIsKilledAsItFormsNeedsNoPlacement(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start(c.nodes...)
+	c.await("every copy to compare", time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.syncer.durable == 0 })
+	})
+	if c.node("b").lists[0].group.log.last().index != 0 {
+		t.Fatal("only the founder was to have an entry yet")
+	}
+	c.kill(c.nodes...)
+	c.withheld = true
+	c.start(c.nodes...)
+	c.write(1)
+}
+
 func TestSmallGroups(t *testing.T) {
 	for nodes := 1; nodes <= 2; nodes++ {
 		c := running(t, nodes, 1)

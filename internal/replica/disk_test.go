@@ -50,7 +50,7 @@ func (n *node) files(t *testing.T, folder, part string) (paths []string) {
 	names, err := n.disk.List("/data/" + folder)
 	slices.Sort(names)
 	for _, name := range names {
-		if strings.Contains(name, part) {
+		if strings.Contains(name, part) && !strings.HasPrefix(name, "marker.") {
 			paths = append(paths, "/data/"+folder+"/"+name)
 		}
 	}
