@@ -226,3 +226,36 @@ func TestANodeThatSleptThroughATakeoverNeverHoldsItsOldTerm(t *testing.T) {
 		c.recover() // the cluster's own check is the assertion
 	})
 }
+
+func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.must(c.takeOver(pb.West, false))
+		c.westTakesOver(6 * time.Second)
+		restore := c.backUp(pb.West)
+
+		// Only the witness hears of the reinstatement, and releases the vote.
+		c.isolate(pb.East)
+		c.leader(pb.West).lease.Reinstate(2)
+		c.wait(time.Second)
+		restore()
+		c.heal()
+		c.sever(machine.East, machine.Witness)
+		c.sever(machine.West, machine.Witness)
+		c.start(c.nodes...)
+		c.within(10*time.Second, "west, confirmed by east, takes itself for the ruler", c.every(pb.West, ripe))
+
+		c.heal()
+		c.isolate(pb.West)
+		c.within(15*time.Second, "east takes over", c.every(pb.East, ripe))
+	})
+}
+
+func TestATakeoverWaitsOutWhatOnlyTheWitnessGranted(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.cut()
+		c.wait(c.world.Between(10*time.Second, 11*time.Second))
+		c.blocked[[2]machine.Site{machine.Witness, machine.East}] = true // so East does not hear that it is deposed
+		c.must(c.takeOver(pb.West, false))
+		c.westTakesOver(6 * time.Second)
+	})
+}
