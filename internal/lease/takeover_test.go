@@ -250,12 +250,16 @@ func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 	})
 }
 
-func TestATakeoverWaitsOutWhatOnlyTheWitnessGranted(t *testing.T) {
-	scenario(t, withWitness, func(c *cluster) {
-		c.cut()
-		c.wait(c.world.Between(10*time.Second, 11*time.Second))
-		c.blocked[[2]machine.Site{machine.Witness, machine.East}] = true // so East does not hear that it is deposed
-		c.must(c.takeOver(pb.West, false))
-		c.westTakesOver(6 * time.Second)
-	})
+func TestATakeoverWaitsOutWhatEitherGrantorGave(t *testing.T) {
+	for name, lost := range map[string]machine.Site{"the witness": machine.West, "the survivor": machine.Witness} {
+		t.Run("granted by "+name, func(t *testing.T) {
+			scenario(t, withWitness, func(c *cluster) {
+				c.sever(machine.East, lost)
+				c.wait(c.world.Between(10*time.Second, 11*time.Second))
+				c.isolate(pb.East) // so that it does not hear that it is deposed
+				c.must(c.takeOver(pb.West, false))
+				c.westTakesOver(6 * time.Second)
+			})
+		})
+	}
 }

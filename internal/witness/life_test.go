@@ -128,6 +128,39 @@ func TestANewLifeReadsBothDecisionsFirst(t *testing.T) {
 	}
 }
 
+func TestALifeThatOneRegionHasNotRegisteredGrantsNothing(t *testing.T) {
+	c := newCourt()
+	c.register(1)
+	l := newLife(3)
+	c.ask(l, pb.West, 0) // read, but West may yet decide on the earlier life's vote
+	for range 5 {
+		if c.granted(l, pb.East) {
+			t.Fatal("it granted")
+		}
+	}
+}
+
+func FuzzAsk(f *testing.F) {
+	c := newCourt()
+	seed, err := c.write(c.register(1), pb.West, ordered).MarshalVT()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var ask leasepb.Ask
+		if ask.UnmarshalVT(body) != nil {
+			return
+		}
+		c := newCourt()
+		l := c.register(1)
+		c.ask(l, pb.East, ordered)
+		if a := l.answer(c.now, pb.West, &ask); a.GetGranted() || !l.east.voted {
+			t.Errorf("the accused got round the vote: %v", a)
+		}
+	})
+}
+
 func TestOverlappingLivesCannotHoldARegionEach(t *testing.T) {
 	// Every order in which two lives may be asked eight times.
 	for schedule := range 1 << 16 {
