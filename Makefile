@@ -1,4 +1,4 @@
-.PHONY: build generate test unit processes torture lint generated alerts model
+.PHONY: build generate test unit processes torture lint generated alerts model schemathesis
 
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
@@ -65,3 +65,7 @@ bench: build
 compare: ROUNDS ?= 1
 compare:
 	compare/run -rounds $(ROUNDS)
+
+# Throws generated requests at every route of /openapi.json. Needs Python 3; installs itself under bin/.
+schemathesis: build
+	test/openapi/run

@@ -1,8 +1,9 @@
 package api
 
 import (
-	"cmp"
+	"math"
 	"net/http"
+	"regexp"
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -48,7 +49,9 @@ var (
 	limitParameter  = inQuery("limit", "The most items in the page. Any page may be short; only a null `next` marks the end.",
 		&huma.Schema{Type: "integer", Minimum: new(1.0), Maximum: new(float64(limits.PageItems)), Default: limits.DefaultPageItems})
 	cursorParameter = inQuery("cursor", "The `next` of the page before.", textSchema(limits.OpaqueBytes))
-	waitParameter   = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
+	// placeParameter is the cursor of a list that goes by number.
+	placeParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{Type: "string", Pattern: placePattern.String()})
+	waitParameter  = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
 		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
 	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.", textSchema(limits.OpaqueBytes))
 )
@@ -78,11 +81,17 @@ func enumSchema(values ...any) *huma.Schema { return &huma.Schema{Type: "string"
 type window struct{ from, limit int }
 
 func (in *input) window() window {
-	from, err := strconv.ParseUint(cmp.Or(in.text(cursorParameter), "0"), 10, 31)
-	if err != nil {
-		in.refuse(invalid("the cursor is not the `next` of a page of this list"))
-	}
-	return window{from: int(from), limit: int(in.limit())}
+	from, _ := in.place()
+	return window{from: int(min(from, math.MaxInt32)), limit: int(in.limit())}
+}
+
+var placePattern = regexp.MustCompile(`^[0-9]{0,19}$`)
+
+func (in *input) place() (place uint64, given bool) {
+	cursor := in.text(placeParameter)
+	in.refuse(require(placePattern.MatchString(cursor), "the cursor is damaged or of another list; send the last page's next exactly as it was given"))
+	place, err := strconv.ParseUint(cursor, 10, 64)
+	return place, err == nil
 }
 
 func (v window) respond(w http.ResponseWriter, count int, appendItem func(b []byte, i int) []byte) {
@@ -101,7 +110,7 @@ func shortList(path, id, summary string, request *pb.Request, response proto.Mes
 	items := response.ProtoReflect().Descriptor().Fields().ByName("items")
 	return &route{
 		method: "GET", path: path, id: id, summary: summary,
-		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(withNext(message(response))),
+		parameters: []*parameter{limitParameter, placeParameter}, gives: ok(withNext(message(response))),
 		request: func(in *input) *pb.Request {
 			in.window()
 			return request.CloneVT()

@@ -14,7 +14,7 @@ import (
 
 var (
 	shardsParameter     = inQuery("shards", "Include every shard's own status.", &huma.Schema{Type: "boolean"})
-	shardParameter      = inQuery("shard", "Only this shard, with a digest for each of its tenants.", &huma.Schema{Type: "integer", Minimum: new(0.0)})
+	shardParameter      = inQuery("shard", "Only this shard, with a digest for each of its tenants.", &huma.Schema{Type: "integer", Format: "int32", Minimum: new(0.0)})
 	nodeParameter       = inPath("name", "The node's name.", nameSchema("east-3"))
 	credentialParameter = inPath("name", "The credential's name.", nameSchema("checkout"))
 )
@@ -90,6 +90,14 @@ type newCredential struct {
 	Role   string  `json:"role" enum:"admin,application,tenant"`
 	Tenant string  `json:"tenant,omitempty" nullable:"true" doc:"The one tenant that the role tenant may use."`
 	Secret *string `json:"secret,omitempty" nullable:"true" pattern:"^[!-~]{20,256}$" doc:"The bearer token. Leave it out to get a random one."`
+}
+
+func (newCredential) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.OneOf = []*huma.Schema{
+		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")}, Required: []string{"tenant"}},
+		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application), "tenant": {Enum: []any{nil, ""}}}},
+	}
+	return s
 }
 
 var secretPattern = regexp.MustCompile(`^[!-~]{20,256}$`)

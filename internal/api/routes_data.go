@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -22,9 +23,10 @@ var (
 
 	idempotencyParameter = inHeader("Idempotency-Key", "A repeat returns the first answer and writes nothing.",
 		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
-	epochParameter      = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Minimum: new(0.0)})
+	epochParameter      = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 	durabilityParameter = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
-	ifMatchParameter    = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", MinLength: new(1)})
+	ifMatchParameter    = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
+	ifSameParameter     = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.", &huma.Schema{Type: "string"})
 	ifAbsentParameter   = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
 	ifChangedParameter  = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.", &huma.Schema{Type: "string"})
 
@@ -57,7 +59,7 @@ func dataRoutes() []*route {
 		parameters: commitParameters, takes: commit{}, gives: saved, request: postCommit, answer: answerCommit,
 	}, {
 		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
-		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifMatchParameter, ifChangedParameter},
+		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter},
 		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, unconfirmedHeader), http.StatusNotModified: nothing},
 		request:    getRecord, answer: answerRecord,
 	}, {
@@ -114,18 +116,30 @@ func writeRecord(in *input, document []byte) *pb.Request {
 }
 
 type commit struct {
-	Ops ops `json:"ops" minItems:"1" maxItems:"1000"`
+	Ops ops `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
 }
 
 type ops []op
 
 // op is either a put with its value, or a delete.
 type op struct {
-	Put         *string         `json:"put,omitempty" nullable:"true" doc:"The key to save the value under."`
-	Value       json.RawMessage `json:"value,omitempty" doc:"Any JSON document, kept byte for byte."`
-	Delete      *string         `json:"delete,omitempty" nullable:"true" doc:"The key to delete."`
-	IfMatch     *string         `json:"if_match,omitempty" nullable:"true" doc:"As the header If-Match."`
+	Put         *string         `json:"put,omitempty"`
+	Value       json.RawMessage `json:"value,omitempty"`
+	Delete      *string         `json:"delete,omitempty"`
+	IfMatch     *string         `json:"if_match,omitempty" nullable:"true" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
 	IfNoneMatch *string         `json:"if_none_match,omitempty" nullable:"true" pattern:"^\\*$" doc:"As the header If-None-Match."`
+}
+
+func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	form := func(own map[string]*huma.Schema) *huma.Schema {
+		required := slices.Sorted(maps.Keys(own))
+		own["if_match"], own["if_none_match"] = s.Properties["if_match"], s.Properties["if_none_match"]
+		return &huma.Schema{Type: "object", Properties: own, Required: required, AdditionalProperties: false}
+	}
+	return &huma.Schema{OneOf: []*huma.Schema{
+		form(map[string]*huma.Schema{"put": nameSchema("order-1"), "value": documentSchema()}),
+		form(map[string]*huma.Schema{"delete": nameSchema("cart-1")}),
+	}}
 }
 
 func (o *ops) UnmarshalJSON(array []byte) (err error) {
@@ -134,7 +148,7 @@ func (o *ops) UnmarshalJSON(array []byte) (err error) {
 }
 
 func postCommit(in *input) *pb.Request {
-	in.refuse(require(in.text(ifMatchParameter) == "" && in.text(ifAbsentParameter) == "",
+	in.refuse(require(in.http.Header[ifMatchParameter.Name] == nil && in.http.Header[ifAbsentParameter.Name] == nil,
 		`a commit's conditions go in its operations, as "if_match" or "if_none_match"`))
 	var body commit
 	in.decode(limits.RequestBytes, &body)
@@ -185,7 +199,7 @@ func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 	record := response.GetGet()
 	w.Header()["ETag"] = []string{quoteETag(record.Etag)}
 	w.Header()[tokenHeader] = []string{record.Token}
-	switch wanted := in.http.Header[ifMatchParameter.Name]; {
+	switch wanted := in.http.Header[ifSameParameter.Name]; {
 	case wanted != nil && !listed(record.Etag, wanted, ""):
 		refuse(w, in.http, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the record has another ETag; read it without If-Match"))
 	case listed(record.Etag, in.http.Header[ifChangedParameter.Name], "W/"):

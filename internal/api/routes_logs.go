@@ -12,7 +12,7 @@ import (
 
 var (
 	logParameter    = inPath("name", "The log's name.", &huma.Schema{Type: "string", Pattern: `^(east|west)\.(0|[1-9][0-9]*)$`, Examples: []any{"east.0"}})
-	offsetParameter = inQuery("after", "Read the entries after this offset, and not from the start.", &huma.Schema{Type: "integer", Minimum: new(0.0)})
+	offsetParameter = inQuery("after", "Read the entries after this offset, and not from the start.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 )
 
 type logName struct {
@@ -26,11 +26,11 @@ type logNames struct {
 func logRoutes() []*route {
 	return []*route{{
 		method: "GET", path: "/v1/logs", id: "listLogs", summary: "List both regions' logs.",
-		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(withNext(goType(logNames{}))),
+		parameters: []*parameter{limitParameter, placeParameter}, gives: ok(withNext(goType(logNames{}))),
 		request: listLogs, answer: answerLogs,
 	}, {
 		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
-		parameters: []*parameter{logParameter, offsetParameter, waitParameter, limitParameter, cursorParameter},
+		parameters: []*parameter{logParameter, offsetParameter, waitParameter, limitParameter, placeParameter},
 		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
 	}}
 }
@@ -56,8 +56,8 @@ func readLog(in *input) *pb.Request {
 		in.refuse(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such log; /v1/logs lists them"))
 	}
 	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 64), Limit: in.limit(), WaitMs: in.waitMs()}
-	if in.text(cursorParameter) != "" {
-		request.After = in.number(cursorParameter, 64)
+	if place, given := in.place(); given {
+		request.After = &place
 	}
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}
 }

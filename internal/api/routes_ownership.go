@@ -54,10 +54,15 @@ func ownershipRoutes() []*route {
 
 type move struct {
 	To      string      `json:"to" enum:"east,west"`
-	Tenants tenantNames `json:"tenants" minItems:"1" maxItems:"100000"`
+	Tenants tenantNames `json:"tenants" nullable:"false" minItems:"1" maxItems:"100000"`
 }
 
 type tenantNames []string
+
+func (tenantNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.Items = nameSchema("acme")
+	return s
+}
 
 func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
 	*t, err = decodeArray[string](array, limits.MoveTenants, errTooManyTenants)
@@ -113,7 +118,7 @@ func postFailback(in *input) *pb.Request {
 
 type vouch struct {
 	For        string `json:"for" enum:"region,disks"`
-	AcceptRisk flag   `json:"accept_risk" doc:"Must be true. A false word can strand or lose acknowledged writes."`
+	AcceptRisk flag   `json:"accept_risk" enum:"true" doc:"A false word can strand or lose acknowledged writes."`
 }
 
 func postVouch(in *input) *pb.Request {
