@@ -19,7 +19,7 @@ import (
 
 const east, west = pb.East, pb.West
 
-// cluster is two regions of three whole nodes and a witness, for telling one story at a time.
+// cluster is two regions of whole nodes and a witness, for telling one story at a time.
 type cluster struct {
 	*testing.T
 	*sim.World
@@ -37,6 +37,10 @@ type node struct {
 }
 
 func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
+	return newClusterOf(t, 3, configure...)
+}
+
+func newClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *cluster {
 	t.Parallel()
 	c := &cluster{T: t, World: sim.NewWorld(1), nodes: map[pb.Region][]*node{}}
 	c.config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1 << 20, Shards: 2, Witness: "witness:1"}
@@ -50,7 +54,7 @@ func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
 		witness.New(c.World.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0))
 	}
 	for _, region := range []pb.Region{east, west} {
-		for i := range 3 {
+		for i := range nodes {
 			name := fmt.Sprintf("%s-%d", region.Name(), i)
 			c.nodes[region] = append(c.nodes[region], &node{name: name, peer: machine.Peer{Site: machine.Site(region), Address: name + ":1"}, disk: vfs.NewCrashableMem()})
 		}

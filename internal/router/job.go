@@ -101,6 +101,8 @@ func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply
 
 func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	switch {
+	case q.GetSurvey().GetRegion():
+		r.surveyFor(answer)
 	case q.GetSurvey() != nil:
 		answer(r.report())
 	case q.GetVouchDisks() != nil:

@@ -174,7 +174,9 @@ func (*Question_Survey) isQuestion_Body() {}
 func (*Question_VouchDisks) isQuestion_Body() {}
 
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the whole region, not only of the node that is asked.
+	Region        bool `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Survey) GetRegion() bool {
+	if x != nil {
+		return x.Region
+	}
+	return false
 }
 
 type VouchDisks struct {
@@ -254,7 +263,7 @@ type Answer struct {
 	Tenants uint64 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	// Of a survey: the copies that are ready, and the node's traffic.
 	Shards        []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Traffic       *homeportv1.NodeTraffic   `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic       []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms        []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -318,7 +327,7 @@ func (x *Answer) GetShards() []*homeportv1.ShardStatus {
 	return nil
 }
 
-func (x *Answer) GetTraffic() *homeportv1.NodeTraffic {
+func (x *Answer) GetTraffic() []*homeportv1.NodeTraffic {
 	if x != nil {
 		return x.Traffic
 	}
@@ -348,8 +357,9 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +
 	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
 	"vouchDisksB\x06\n" +
-	"\x04body\"\b\n" +
-	"\x06Survey\"\f\n" +
+	"\x04body\" \n" +
+	"\x06Survey\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
 	"VouchDisks\"\xef\x01\n" +
 	"\x06Answer\x121\n" +
@@ -357,7 +367,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
-	"\atraffic\x18\x05 \x01(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
+	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarmsB0Z.tidewell.dev/homeport/internal/router/routerpbb\x06proto3"
 
 var (

@@ -98,6 +98,7 @@ func (m *Survey) CloneVT() *Survey {
 		return (*Survey)(nil)
 	}
 	r := new(Survey)
+	r.Region = m.Region
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -153,13 +154,17 @@ func (m *Answer) CloneVT() *Answer {
 		r.Shards = tmpContainer
 	}
 	if rhs := m.Traffic; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *homeportv1.NodeTraffic
-		}); ok {
-			r.Traffic = vtpb.CloneVT()
-		} else {
-			r.Traffic = proto.Clone(rhs).(*homeportv1.NodeTraffic)
+		tmpContainer := make([]*homeportv1.NodeTraffic, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *homeportv1.NodeTraffic
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*homeportv1.NodeTraffic)
+			}
 		}
+		r.Traffic = tmpContainer
 	}
 	if rhs := m.Alarms; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -392,6 +397,16 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Region {
+		i--
+		if m.Region {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -467,27 +482,29 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Traffic != nil {
-		if vtmsg, ok := interface{}(m.Traffic).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+	if len(m.Traffic) > 0 {
+		for iNdEx := len(m.Traffic) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Traffic[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Traffic[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Traffic)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			i--
+			dAtA[i] = 0x2a
 		}
-		i--
-		dAtA[i] = 0x2a
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -653,6 +670,9 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Region {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -701,15 +721,17 @@ func (m *Answer) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Traffic != nil {
-		if size, ok := interface{}(m.Traffic).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Traffic)
+	if len(m.Traffic) > 0 {
+		for _, e := range m.Traffic {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Alarms) > 0 {
 		for _, s := range m.Alarms {
@@ -1087,6 +1109,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Region = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1343,17 +1385,15 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Traffic == nil {
-				m.Traffic = &homeportv1.NodeTraffic{}
-			}
-			if unmarshal, ok := interface{}(m.Traffic).(interface {
+			m.Traffic = append(m.Traffic, &homeportv1.NodeTraffic{})
+			if unmarshal, ok := interface{}(m.Traffic[len(m.Traffic)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic[len(m.Traffic)-1]); err != nil {
 					return err
 				}
 			}
@@ -1782,6 +1822,26 @@ func (m *Survey) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Region = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2038,17 +2098,15 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Traffic == nil {
-				m.Traffic = &homeportv1.NodeTraffic{}
-			}
-			if unmarshal, ok := interface{}(m.Traffic).(interface {
+			m.Traffic = append(m.Traffic, &homeportv1.NodeTraffic{})
+			if unmarshal, ok := interface{}(m.Traffic[len(m.Traffic)-1]).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic[len(m.Traffic)-1]); err != nil {
 					return err
 				}
 			}
