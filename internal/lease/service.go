@@ -113,11 +113,12 @@ func (s *Service) tick() {
 func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 	share := &s.view.share
 	holding, age := now < share.expires, now.Sub(share.wordAsked)
-	if holding && age < shareEvery {
+	every := shareEvery(s.directory.Near())
+	if holding && age < every {
 		return nil
 	}
 	leader, known := s.directory.Leader()
-	if known && s.leading == nil && age < shareEvery+overdue {
+	if known && s.leading == nil && age < every+overdue {
 		return []machine.Peer{leader}
 	}
 	peers := directoryPeers(s.directory.Near())

@@ -1,6 +1,10 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/directory"
+)
 
 // Safety rests on these.
 const (
@@ -28,8 +32,6 @@ const (
 	beat = 250 * time.Millisecond
 	// overdue is how long a sender waits for its usual peer before it tries others as well.
 	overdue = 2*beat + beat/2
-	// shareEvery is how often a node with a lease renews it. The leader pays this for every node.
-	shareEvery = 2*beat - beat/2
 	// linkTimeout is how long after an answered probe was sent the link counts as up.
 	linkTimeout = 1600 * time.Millisecond
 	// listen is how long a leader that has just woken leaves for news of a later reign to reach it.
@@ -39,3 +41,13 @@ const (
 	// vouchShown is the least time for which a vouch stands, so that every shard sees it.
 	vouchShown = 3 * time.Second
 )
+
+// shareEvery is how often a node with a lease renews it. The leader pays this for every node, so in
+// a large region it is every fourth beat and not every second, for half a second less in hand.
+func shareEvery(near *directory.Atlas) time.Duration {
+	const largeRegion = 128
+	if near != nil && len(near.Members) > largeRegion {
+		return 4*beat - beat/2
+	}
+	return 2*beat - beat/2
+}
