@@ -72,7 +72,7 @@ func (a *agent) seek(now machine.Instant) {
 		to, _ := a.Resolve(name)
 		a.hello(to)
 	}
-	if now.Sub(max(a.hintedAt, a.started)) > silence(len(known)) {
+	if now.Sub(max(a.hintedAt, a.heard, a.started)) > 2*silence(len(known)) {
 		a.hello(a.peer(known[a.m.Random()%uint64(len(known))].Peer))
 		a.hello(a.peer(a.founders.Members[a.m.Random()%uint64(len(a.founders.Members))].Peer))
 	}
@@ -94,7 +94,7 @@ func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
 		if a.chasing.due(a.m.Now(), tick) { // Stale hints may point at each other.
 			a.hello(a.peer(h.Leader))
 		}
-	case from.Name != a.name && slices.Contains(a.seats(), from.Name) && len(a.near.chart.Members) == 0:
+	case from.Name != a.name && slices.Contains(a.seats(), from.Name):
 		a.hintedAt = a.m.Now()
 	}
 }

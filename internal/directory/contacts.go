@@ -70,6 +70,11 @@ func (st *steward) reporting(name string) *contact {
 func (st *steward) callRoll(now machine.Instant) {
 	roll := st.roll()
 	period := beat(len(roll))
+	// A steward that was itself stalled has their reports waiting, and must not blame the nodes.
+	if stall := now.Sub(st.called) - tick; stall > tick {
+		st.eachContact(func(c *contact) { c.heard, c.deadline = min(c.heard.Add(stall), now), c.deadline.Add(stall) })
+	}
+	st.called = now
 	for _, m := range roll {
 		c := st.contact(m.Name, m.Peer)
 		if late := c.holdings == nil || now.Sub(c.heard) > period*3/2; late && c.hailing.due(now, period) {

@@ -193,3 +193,19 @@ func TestAShardMovesOneNodeAtATime(t *testing.T) {
 	})
 	r.expectCopies(6, 6, 6, 6, 6, 6)
 }
+
+func TestAStallOfTheWholeRegionMarksNobodyDown(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	edition := r.leader().near.edition
+	for _, n := range r.nodes {
+		n.machine.Pause()
+	}
+	r.world.Run(2 * r.config.ReplaceAfter)
+	for _, n := range r.nodes {
+		n.machine.Resume()
+	}
+	r.world.Run(5 * time.Second)
+	if r.leader().near.edition != edition {
+		t.Errorf("the chart changed, to %v", r.leader().near.chart)
+	}
+}

@@ -13,8 +13,9 @@ type steward struct {
 	began machine.Instant
 	// contacts has one for each member, and for each other node that is calling.
 	contacts map[string]*contact
-	greeted  []*contact // await the next barrier
-	barring  bool       // a barrier is under way
+	called   machine.Instant // when the roll last was
+	greeted  []*contact      // await the next barrier
+	barring  bool            // a barrier is under way
 	warning  pacer
 
 	proposals  []proposal
@@ -36,7 +37,7 @@ type steward struct {
 
 func newSteward(s *Service) *steward {
 	s.m.Log().Info("leading the directory")
-	st := &steward{Service: s, began: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
+	st := &steward{Service: s, began: s.m.Now(), called: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
 	if own := s.near.chart; st.doubting() {
 		st.census = census{recalled: own, remembered: own.Version, rememberedAt: st.began}
 	}
