@@ -99,12 +99,6 @@ func (l *Log) Strand(incarnation, offset uint64, term Term) *Stranding {
 	return s
 }
 
-// salvaged reports whether entries have been filed, in this term, that never came through the log.
-// Only a snapshot can then make the two ledgers the same.
-func (l *Log) salvaged() bool {
-	return slices.ContainsFunc(l.Strandings, func(s *Stranding) bool { return s.Term > l.Head().Term && !l.Has(s.Incarnation, s.Last) })
-}
-
 // NextToUndo returns the newest stranded entry that has not been undone, or nil.
 func (l *Log) NextToUndo() (in *Stranding, offset uint64) {
 	for _, s := range l.Strandings {

@@ -27,6 +27,8 @@ const (
 // if the twin once held an entry of this log that is not here now, this shard has lost it.
 func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	switch {
+	case a.Phase == Phase_PHASE_UNDOING:
+		return CarryOn // records left half undone would be of no use if the twin then lost its own
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.meetSurrender(b)
 	case b.Term >= a.Term && b.CutOpen():
@@ -49,9 +51,10 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 
 // meetRuler judges a twin that has taken over and awaits this shard's rejoin.
 func (a *Account) meetRuler(b *Account) Verdict {
-	intact := (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_UNDOING) && !a.Halted && !a.lacks(b) && !b.Inbox.salvaged()
+	// What the ruler has salvaged reaches this shard's ledger only with a snapshot.
+	intact := a.Phase == Phase_PHASE_SOUND && !a.Halted && !a.lacks(b) && a.Inbox.End >= b.SalvagedAt
 	switch {
-	case b.Term > a.Term && intact && !a.Hollow && b.Outbox.Extends(a.Inbox) && b.Cut >= a.UndoFloor:
+	case b.Term > a.Term && intact && !a.Hollow && b.Outbox.Extends(a.Inbox) && b.Cut >= max(a.UndoFloor, a.SalvagedAt):
 		return Rejoin
 	case b.Term == a.Term && (a.reseeding() || intact && a.Cut == b.Cut):
 		return CarryOn
@@ -62,8 +65,6 @@ func (a *Account) meetRuler(b *Account) Verdict {
 
 func (a *Account) meetSurrender(b *Account) Verdict {
 	switch {
-	case a.Phase == Phase_PHASE_UNDOING:
-		return CarryOn // until the records are sound again
 	case a.Hollow || a.Phase == Phase_PHASE_SURRENDERED && !a.outranks(b):
 		return a.surrenderTo(b)
 	case b.SurrenderedTo == a.Term:

@@ -331,7 +331,7 @@ type Account struct {
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It restarted as a whole, and nobody has confirmed it since.
 	Waiting bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// Its records are not worth taking over with: it formed from nothing, or is half undone or half seeded.
+	// Its records are not worth taking over with: it formed from nothing, or is half seeded.
 	Hollow bool `protobuf:"varint,7,opt,name=hollow,proto3" json:"hollow,omitempty"`
 	// Its inbox met an entry that does not follow from its records.
 	Halted bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
@@ -341,7 +341,9 @@ type Account struct {
 	// Its copy of the other region's log.
 	Inbox *Log `protobuf:"bytes,11,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	// Entries of the outbox up to this offset can no longer be undone.
-	UndoFloor     uint64 `protobuf:"varint,12,opt,name=undo_floor,json=undoFloor,proto3" json:"undo_floor,omitempty"`
+	UndoFloor uint64 `protobuf:"varint,12,opt,name=undo_floor,json=undoFloor,proto3" json:"undo_floor,omitempty"`
+	// The outbox's latest entry that marks a salvage. What that put in the ledger cannot be undone either.
+	SalvagedAt    uint64 `protobuf:"varint,13,opt,name=salvaged_at,json=salvagedAt,proto3" json:"salvaged_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *Account) GetUndoFloor() uint64 {
 	return 0
 }
 
+func (x *Account) GetSalvagedAt() uint64 {
+	if x != nil {
+		return x.SalvagedAt
+	}
+	return 0
+}
+
 var File_internal_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_ownership_ownership_proto_rawDesc = "" +
@@ -484,7 +493,7 @@ const file_internal_ownership_ownership_proto_rawDesc = "" +
 	"\ato_undo\x18\x05 \x01(\x04R\x06toUndo\x12\x16\n" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
-	"\tcreations\x18\b \x01(\x04R\tcreations\"\x9f\x03\n" +
+	"\tcreations\x18\b \x01(\x04R\tcreations\"\xc0\x03\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -499,7 +508,9 @@ const file_internal_ownership_ownership_proto_rawDesc = "" +
 	" \x01(\v2\x17.homeport.ownership.LogR\x06outbox\x12-\n" +
 	"\x05inbox\x18\v \x01(\v2\x17.homeport.ownership.LogR\x05inbox\x12\x1d\n" +
 	"\n" +
-	"undo_floor\x18\f \x01(\x04R\tundoFloor*j\n" +
+	"undo_floor\x18\f \x01(\x04R\tundoFloor\x12\x1f\n" +
+	"\vsalvaged_at\x18\r \x01(\x04R\n" +
+	"salvagedAt*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +

@@ -113,6 +113,7 @@ func (m *Account) CloneVT() *Account {
 	r.Outbox = m.Outbox.CloneVT()
 	r.Inbox = m.Inbox.CloneVT()
 	r.UndoFloor = m.UndoFloor
+	r.SalvagedAt = m.SalvagedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -344,6 +345,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SalvagedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedAt))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.UndoFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoFloor))
 		i--
@@ -557,6 +563,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.UndoFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoFloor))
+	}
+	if m.SalvagedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1293,6 +1302,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UndoFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedAt", wireType)
+			}
+			m.SalvagedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2050,6 +2078,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UndoFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedAt", wireType)
+			}
+			m.SalvagedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

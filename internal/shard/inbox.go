@@ -50,7 +50,7 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
-	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_RESTART {
+	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_SALVAGE {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
 	}
 	if b.StrandedBy != 0 {

@@ -25,8 +25,7 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 	if forgot && c.state.NextPiece == 0 { // unless it is an earlier snapshot that wiped it
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
-	// Hollow from here on: the ruler is about to count this shard's last writes as stranded.
-	a.Term, a.Cut, a.Phase, a.Hollow = ruler.Term, ruler.Cut, ownership.Phase_PHASE_SALVAGING, true
+	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
 	c.state.Common = max(common, a.Outbox.Trimmed)
 }
 
@@ -35,7 +34,7 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 func (s *Shard) ReadSalvage(first uint64) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{First: first}
 	return salvage, s.look(func(r *reading) {
-		salvage.Term = r.view.Term
+		salvage.Term, salvage.Follows = r.view.Term, r.view.Outbox.SpanAt(first-1).Incarnation
 		for i, raw := range r.entries(s.region, first, r.view.Outbox.End, undoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(s.region, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
@@ -57,14 +56,34 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 		return refusedBatch("no re-seed is under way in that term")
 	}
 	var filed filing
+	follows, news := s.Follows, false
 	for i, e := range s.Entries {
 		p := ownership.Position{Origin: c.here.Other(), Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
 		if a.Inbox.StrandingOf(p.Incarnation, p.Offset) == nil && !a.Inbox.Has(p.Incarnation, p.Offset) {
+			if p.Offset == a.Inbox.End+1 && follows == a.Inbox.Head().Incarnation && e.Term < a.Term {
+				c.keepSalvaged(e.CloneVT())
+			}
 			c.fileReceived(&filed, p, ownership.Term(a.Term), e)
+			news = true
 		}
+		follows = p.Incarnation
+	}
+	// The ledger has changed by no entry of this log. Without a mark, neither disks from before nor a
+	// cut below this point would show that the regions differ.
+	if news {
+		a.SalvagedAt = c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
 	}
 	c.settle(&filed)
 	return Result{}
+}
+
+// keepSalvaged adds a salvaged entry to the inbox, which it continues. The snapshot takes it back to
+// its region, whose readers find it there flagged, and not another entry at its offset.
+func (c *change) keepSalvaged(e *shardpb.Entry) {
+	if head := c.account.Inbox.Head(); e.Incarnation == head.Incarnation && e.Term == head.Term {
+		e.Incarnation, e.Term = 0, 0 // it begins no span
+	}
+	c.extend(c.here.Other(), e, encode(e))
 }
 
 // Snapshot is a shard at one moment, read in pieces for the other region.
@@ -129,7 +148,8 @@ func (c *change) seed(s *shardpb.Seed) Result {
 	c.restated = true
 	if s.Piece == 0 {
 		c.deleteRange(c.keys, past(c.keys))
-		a.Phase, a.Outbox, a.Inbox, a.UndoFloor = ownership.Phase_PHASE_SEEDING, &ownership.Log{}, &ownership.Log{}, 0
+		a.Phase, a.Hollow, a.Outbox, a.Inbox = ownership.Phase_PHASE_SEEDING, true, &ownership.Log{}, &ownership.Log{}
+		a.UndoFloor, a.SalvagedAt = 0, 0
 		state.Snapshot, state.Common, state.StrandedOpen = s.Snapshot, 0, 0
 		c.reloadTenants()
 	}

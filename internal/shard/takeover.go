@@ -15,6 +15,7 @@ const ReasonReseed = "reseed"
 
 // restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
 func (c *change) restart(r replica.Restart) {
+	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another copy
 	c.account.Incarnation = r.Nonce
 	c.account.Waiting = c.account.Waiting || r.Whole
 	c.restated = true
@@ -52,7 +53,6 @@ func (c *change) meet(m *shardpb.Meet) {
 	case ownership.Reseed:
 		c.beginReseed(twin)
 	case ownership.Surrender:
-		a.Hollow = a.Hollow || a.Phase == ownership.Phase_PHASE_UNDOING
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
 	case ownership.TakeOver:
 		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), ReasonReseed)

@@ -35,6 +35,8 @@ const (
 	Kind_KIND_RESOLUTION Kind = 5
 	Kind_KIND_REJOIN     Kind = 6
 	Kind_KIND_RESTART    Kind = 7
+	// The ruler has filed what a shard handed over before its re-seed.
+	Kind_KIND_SALVAGE Kind = 8
 )
 
 // Enum value maps for Kind.
@@ -48,6 +50,7 @@ var (
 		5: "KIND_RESOLUTION",
 		6: "KIND_REJOIN",
 		7: "KIND_RESTART",
+		8: "KIND_SALVAGE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -58,6 +61,7 @@ var (
 		"KIND_RESOLUTION": 5,
 		"KIND_REJOIN":     6,
 		"KIND_RESTART":    7,
+		"KIND_SALVAGE":    8,
 	}
 )
 
@@ -912,7 +916,9 @@ type Salvage struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	First uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	// Each with its incarnation, its term and, if it survives, its undo.
-	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The incarnation of the entry before the first.
+	Follows       uint64 `protobuf:"fixed64,4,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +972,13 @@ func (x *Salvage) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Salvage) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
 }
 
 // Seed is a piece of the ruler's snapshot.
@@ -2073,11 +2086,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\n" +
 	"\n" +
-	"\bUndoStep\"d\n" +
+	"\bUndoStep\"~\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
-	"\aentries\x18\x03 \x03(\v2\x15.homeport.shard.EntryR\aentries\"\xa5\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x15.homeport.shard.EntryR\aentries\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\x06R\afollows\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -2174,7 +2188,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
 	"outbox_end\x18\x02 \x01(\x04R\toutboxEnd\x12\x1b\n" +
-	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd*\x93\x01\n" +
+	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd*\xa5\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -2185,7 +2199,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"KIND_RAISE\x10\x04\x12\x13\n" +
 	"\x0fKIND_RESOLUTION\x10\x05\x12\x0f\n" +
 	"\vKIND_REJOIN\x10\x06\x12\x10\n" +
-	"\fKIND_RESTART\x10\aB.Z,tidewell.dev/homeport/internal/shard/shardpbb\x06proto3"
+	"\fKIND_RESTART\x10\a\x12\x10\n" +
+	"\fKIND_SALVAGE\x10\bB.Z,tidewell.dev/homeport/internal/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_shard_shardpb_shard_proto_rawDescOnce sync.Once
