@@ -50,7 +50,9 @@ func (t *tenant) checkResolution(w *write) {
 		}
 	}
 	// A retry that was itself stranded, or is unknown, may have superseded it too.
-	asked[pb.StrandedState_STRANDED_STATE_SUPERSEDED] = w.intent == nil || len(w.intent.writes) > 1 || t.partlyKnown()
+	unclaimedTwin := func(other *write) bool { return other.intent == nil && contentOf(other.ops) == contentOf(w.ops) }
+	asked[pb.StrandedState_STRANDED_STATE_SUPERSEDED] = w.intent == nil || len(w.intent.writes) > 1 || t.partlyKnown() ||
+		w.intent.open() && slices.ContainsFunc(t.writes, unclaimedTwin)
 	if !asked[w.item.State] {
 		t.violate(ruleResolution, "an item was resolved though nobody replayed, discarded or retried it", w.item)
 	}

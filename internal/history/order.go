@@ -142,6 +142,7 @@ func (t *tenant) judgeLoss(ack *Call, w *write, probe *Call) {
 	switch {
 	case !t.disksLostIn(writerOf(w.epoch), ack.Start):
 		t.violate(ruleSaved, "an acknowledged write is in no log and no ledger", evidence...)
+	case t.during(OldDisks, ack.Start, forever) != nil && probe != nil && probe.Code() == pb.Code_CODE_LOST:
 	case !t.lossReported:
 		t.violate(ruleLoss, "a write was lost with its disks, and no takeover has a loss window", evidence...)
 	}
@@ -195,8 +196,9 @@ func (t *tenant) layTrunk() {
 	}
 }
 
-// layBranches lines up the other writes. A branch was written by one region under one epoch, and
-// cut off by one takeover; that tells its writes from others in the same slots.
+// layBranches lines up the other writes. A branch was written by one region and cut off by one
+// takeover; that tells its writes from others in the same slots. It is of one epoch, unless that
+// region went on to take over itself, and lost to its rival.
 func (t *tenant) layBranches() {
 	var cutOff []*write
 	for _, w := range t.writes {
@@ -206,10 +208,17 @@ func (t *tenant) layBranches() {
 	}
 	slices.SortStableFunc(cutOff, func(a, b *write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
 	for _, w := range cutOff {
-		i := slices.IndexFunc(t.lines[1:], func(l *line) bool {
-			tip := l.write(l.end())
-			return tip.epoch == w.epoch && tip.seq+1 == w.seq && (w.fate == lost || tip.item.GetTerm() == w.item.Term)
-		})
+		continued := func(sameEpoch bool) int {
+			return slices.IndexFunc(t.lines[1:], func(l *line) bool {
+				tip := l.write(l.end())
+				return (tip.epoch == w.epoch) == sameEpoch && writerOf(tip.epoch) == writerOf(w.epoch) && tip.seq+1 == w.seq &&
+					(w.fate == lost && sameEpoch || tip.item.GetTerm() == w.item.GetTerm())
+			})
+		}
+		i := continued(true)
+		if i < 0 {
+			i = continued(false)
+		}
 		if i >= 0 {
 			t.lines[1+i].extend(w)
 		} else {
