@@ -1,4 +1,4 @@
-.PHONY: build generate test unit processes torture lint generated alerts model schemathesis
+.PHONY: build generate test unit processes torture lint generated alerts model schemathesis simulate
 
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
@@ -69,3 +69,11 @@ compare:
 # Throws generated requests at every route of /openapi.json. Needs Python 3; installs itself under bin/.
 schemathesis: build
 	test/openapi/run
+
+# Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
+# TENANT adds that tenant's timeline.
+simulate: FROM ?= 1
+simulate: SEEDS ?= 1000
+simulate:
+	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestSeeds$$' -v \
+		-from $(FROM) -seeds $(SEEDS) $(if $(SEED),-seed $(SEED) -tenant '$(TENANT)')

@@ -39,7 +39,7 @@ active [2] proctype region() {
 	:: undoStep()
 	:: read()
 	:: d_step {
-		twin.term > me.term && CutOpen(twin, 1 - _pid) ->
+		twin.term > me.term && me.phase == sound && CutOpen(twin, 1 - _pid) ->
 		rejoin(twin);
 		printf("%d rejoins term %d\n", _pid, Number(me.term))
 	}

@@ -40,7 +40,7 @@ byte incarnations;
 #define NextRound(term, r) ((term) - (term) % 2 + 2 + (r == EAST))
 #define Reseeding(s)       (s.phase == salvaging || s.phase == seeding)
 #define Lacks              (Keeps(compare_logs) && !Extends(me.outbox, twin.inbox) || me.inbox.end < twin.outbox.trimmed)
-#define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks)
+#define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks && me.inbox.end >= twin.salvagedAt)
 #define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
 
 // Account.Meet, of internal/ownership.
@@ -85,7 +85,7 @@ active [2] proctype region() {
 		append(MARK); printf("%d announces its incarnation\n", _pid)
 	}
 	:: d_step {
-		Meet != carryOn && Needs(undo_first, me.phase != undoing || Meet == mustRejoin || Meet == confirm) ->
+		Meet != carryOn && Needs(undo_first, me.phase != undoing) ->
 		i = Meet;
 		if
 		:: i == confirm      -> me.waiting = false; me.hollow = false; printf("%d is confirmed\n", _pid)
@@ -103,10 +103,9 @@ active [2] proctype region() {
 		j = Unsalvaged; assert((me.ledger & j) == 0);
 		me.ledger = me.ledger | j; me.marked = me.marked | j; j = 0;
 		if
-		:: Keeps(log_salvage) -> append(MARK)
+		:: Keeps(log_salvage) -> append(MARK); me.salvagedAt = me.outbox.end
 		:: else
 		fi;
-		me.salvagedAt = me.outbox.end;
 		printf("%d files what the other still holds past the cut\n", _pid)
 	}
 	:: d_step {

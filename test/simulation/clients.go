@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/history/workload"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const actor = "simulation"
+
+// clients sends requests straight to the nodes' cores, and records each in the history.
+type clients struct {
+	r         *run
+	market    *workload.Market
+	creations []*pb.Request
+	working   bool
+	// lastWrites numbers the documents that are written once the faults are over.
+	lastWrites int
+}
+
+func newClients(r *run, seed uint64) *clients {
+	c := &clients{r: r}
+	c.market, c.creations = workload.NewMarket(seed, "shop", r.tenants)
+	c.market.Reconcile = true
+	return c
+}
+
+// send gives a request to any running node of the region. done runs once it is answered or the node
+// has died, or at once if no node runs.
+func (c *clients) send(region pb.Region, request *pb.Request, done func(*history.Call)) *history.Call {
+	running := slices.DeleteFunc(slices.Clone(c.r.nodes[region]), func(p *process) bool { return p.core == nil })
+	if len(running) > 0 {
+		return c.sendNode(pick(c.r.world.Rand, running...), request, done)
+	}
+	now, refused := c.r.world.Now(), pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node is running")
+	call := &history.Call{Start: now, End: now, Region: region, Request: request, Response: refused.Response()}
+	done(call)
+	return call
+}
+
+func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.Call)) *history.Call {
+	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.name, Request: request}
+	p.unanswered = append(p.unanswered, pending{call, done})
+	p.machine.Post(func() {
+		p.core.Submit(actor, []*pb.Request{request.CloneVT()}, func(response *pb.Response) { c.answer(p, call, response) })
+	})
+	return call
+}
+
+type pending struct {
+	call *history.Call
+	done func(*history.Call)
+}
+
+func (c *clients) answer(p *process, call *history.Call, response *pb.Response) {
+	i := slices.IndexFunc(p.unanswered, func(u pending) bool { return u.call == call })
+	if i < 0 {
+		if call.Response != nil {
+			c.r.failf("a request was answered twice: %v, and then %v", call, response)
+		}
+		return
+	}
+	done := p.unanswered[i].done
+	p.unanswered = slices.Delete(p.unanswered, i, i+1)
+	call.End, call.Response = c.r.world.Now(), response.CloneVT()
+	encoded, _ := response.MarshalVT()
+	c.r.traceBytes(encoded)
+	if response.GetCommit() != nil && !p.relaying {
+		c.r.firstHand = append(c.r.firstHand, call)
+	}
+	done(call)
+}
+
+// abandon ends the calls of a life that is over.
+func (c *clients) abandon(p *process) {
+	unanswered := p.unanswered
+	p.unanswered = nil
+	for _, u := range unanswered {
+		u.call.End = c.r.world.Now()
+		u.done(u.call)
+	}
+}
+
+func (c *clients) allAnswered() error {
+	for _, p := range c.r.processes {
+		if len(p.unanswered) > 0 {
+			return fmt.Errorf("no answer: %v", p.unanswered[0].call)
+		}
+	}
+	return nil
+}
+
+// ask sends a request and lets time pass until it has ended. It is not recorded.
+func (c *clients) ask(region pb.Region, request *pb.Request) *history.Call {
+	return c.askNode(pick(c.r.world.Rand, c.r.nodes[region]...), request)
+}
+
+func (c *clients) askNode(p *process, request *pb.Request) *history.Call {
+	ended := false
+	call := c.sendNode(p, request, func(*history.Call) { ended = true })
+	if !c.r.world.RunUntil(2*limits.LongestWait, func() bool { return ended }) {
+		c.r.failf("no answer: %v", call)
+	}
+	return call
+}
+
+func (c *clients) record(call *history.Call) *history.Call {
+	c.r.history.Calls = append(c.r.history.Calls, call)
+	return call
+}
+
+func (c *clients) createTenants() {
+	for _, creation := range c.creations {
+		c.r.await("a tenant's creation", func() error {
+			call := c.record(c.ask(pick(c.r.world.Rand, regions[:]...), creation))
+			c.market.Learn(call)
+			return refusal(call)
+		})
+	}
+}
+
+// start has each region's buyers send requests, some in bursts, whatever becomes of them.
+func (c *clients) start() {
+	w := c.r.world
+	c.working = true
+	for _, region := range regions {
+		var next func()
+		next = func() {
+			if !c.working {
+				return
+			}
+			c.record(c.send(region, c.market.Next(region), c.market.Learn))
+			w.After(w.Between(0, pick(w.Rand, time.Millisecond, 4*c.r.requestGap)), next)
+		}
+		next()
+	}
+}
+
+func (c *clients) stop() { c.working = false }
+
+// tenants lists those that a region knows.
+func (c *clients) tenants(region pb.Region) (tenants []*pb.Tenant, err error) {
+	for cursor := ""; ; {
+		call := c.ask(region, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Cursor: cursor}}})
+		page := call.Response.GetListTenants()
+		if tenants, cursor = append(tenants, page.GetItems()...), page.GetNext(); cursor == "" {
+			return tenants, refusal(call)
+		}
+	}
+}
+
+// writeEverywhere writes to every tenant, through either region.
+func (c *clients) writeEverywhere() error {
+	tenants, err := c.tenants(pb.East)
+	for _, tenant := range tenants {
+		c.lastWrites++
+		op := &pb.Op{Key: "last", Value: fmt.Appendf(nil, `{"last":%d}`, c.lastWrites)}
+		commit := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant.Name, Ops: []*pb.Op{op}}}}
+		if err := refusal(c.record(c.ask(pick(c.r.world.Rand, regions[:]...), commit))); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func refusal(call *history.Call) error {
+	if call.OK() {
+		return nil
+	}
+	return fmt.Errorf("%v", call)
+}

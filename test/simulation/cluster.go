@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/sim"
+	"tidewell.dev/homeport/internal/witness"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// mostDrift is what the leases allow for.
+	mostDrift = 0.01
+	// memoryBytes is small, so that a node starts quickly.
+	memoryBytes = 8 << 20
+	dataDir     = "data"
+)
+
+// cluster is the processes of both regions and the witness.
+type cluster struct {
+	processes []*process
+	nodes     map[pb.Region][]*process
+	// witness is nil with two sites.
+	witness *process
+}
+
+// process is a node or the witness, through all its lives.
+type process struct {
+	name string
+	peer machine.Peer
+	disk *disk
+	// oldDisk is a copy from some earlier time.
+	oldDisk *vfs.MemFS
+
+	// machine and core are nil between lives.
+	machine *sim.Machine
+	core    *core.Core
+	// kills and pauses count the faults that keep it down, since they overlap.
+	kills, pauses int
+	// relaying is set while it handles an answer that another node has passed on.
+	relaying bool
+	// unanswered is the calls that this life has been given.
+	unanswered []pending
+}
+
+func newCluster(r *run) *cluster {
+	c := &cluster{nodes: map[pb.Region][]*process{}}
+	add := func(site machine.Site, name string) *process {
+		p := &process{name: name, peer: machine.Peer{Site: site, Address: name + ":7000"}, disk: newDisk()}
+		c.processes = append(c.processes, p)
+		return p
+	}
+	for _, region := range regions {
+		for i := range r.nodesPerRegion {
+			c.nodes[region] = append(c.nodes[region], add(machine.Site(region), fmt.Sprintf("%s-%d", region.Name(), i)))
+		}
+	}
+	if !r.twoSites {
+		c.witness = add(machine.Witness, "witness")
+	}
+	return c
+}
+
+func (p *process) region() pb.Region { return p.peer.Site.Region() }
+
+func (r *run) config(p *process) core.Config {
+	c := core.Config{
+		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
+		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
+		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover,
+		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes,
+		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
+	}
+	for _, near := range r.nodes[p.region()] {
+		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
+	}
+	for _, far := range r.nodes[p.region().Other()] {
+		c.Far = append(c.Far, far.peer.Address)
+	}
+	if r.witness != nil {
+		c.Witness = r.witness.peer.Address
+	}
+	return c
+}
+
+// start begins a life. Clocks are mostly as far off as is allowed.
+func (r *run) start(p *process) {
+	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
+	p.machine = m
+	if p.pauses > 0 {
+		m.Pause()
+	}
+	m.Post(func() {
+		if p == r.witness {
+			witness.New(m)
+			return
+		}
+		var err error
+		if p.core, err = core.Start(tapped{m, &p.relaying}, r.config(p)); err != nil {
+			r.failf("%s did not start: %w", p.name, err)
+		}
+	})
+}
+
+// kill ends the life, if there is one, and keeps the process down until revive. With powerLoss, what
+// it had not synced is lost.
+func (r *run) kill(p *process, powerLoss bool) {
+	p.kills++
+	if p.machine == nil {
+		return
+	}
+	r.history.Faults = append(r.history.Faults, &history.Fault{
+		Start: r.world.Now(), End: r.world.Now(), Kind: history.Crash, Target: p.name,
+	})
+	r.clients.abandon(p)
+	synced := p.disk.synced()
+	r.end(p)
+	if powerLoss || p.disk.failing.Load() {
+		p.disk = diskOf(synced)
+	}
+}
+
+// end stops the life and closes its store, which leaves all that it wrote on the disk.
+func (r *run) end(p *process) {
+	failure := p.machine.Failure
+	if failure != nil && !p.disk.failing.Load() {
+		r.failf("%s stopped itself: %w", p.name, failure)
+	}
+	p.machine.Kill()
+	p.disk.failing.Store(p.disk.failing.Load() && failure != nil)
+	if p.core != nil {
+		if err := p.core.Close(); err != nil && failure == nil {
+			r.failf("%s did not close: %w", p.name, err)
+		}
+	}
+	p.machine, p.core = nil, nil
+}
+
+func (r *run) revive(p *process) {
+	if p.kills--; p.kills == 0 {
+		r.start(p)
+	}
+}
+
+func (r *run) pause(p *process) {
+	if p.pauses++; p.machine != nil {
+		p.machine.Pause()
+	}
+}
+
+func (r *run) resume(p *process) {
+	if p.pauses--; p.pauses == 0 && p.machine != nil {
+		p.machine.Resume()
+	}
+}
+
+func (r *run) allReady() error {
+	for _, p := range r.processes {
+		if p.machine.Failure != nil {
+			r.failf("%s stopped itself: %w", p.name, p.machine.Failure)
+		}
+		if p != r.witness && !p.core.Ready() {
+			return fmt.Errorf("%s is not ready", p.name)
+		}
+	}
+	return nil
+}
+
+func (r *run) shutDown() {
+	for _, p := range r.processes {
+		if p.machine != nil {
+			r.end(p)
+		}
+	}
+}
+
+// later runs f after d, and counts as a fault in force until then.
+func (r *run) later(d time.Duration, f func()) {
+	r.active++
+	r.world.After(d, func() {
+		f()
+		r.active--
+	})
+}

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file checks what no client could see, because it needs the true time or a look inside a node.
+
+const watchEvery = 100 * time.Millisecond
+
+// fences is what the watch has seen of takeovers.
+type fences struct {
+	// ripe is when each takeover was first seen to be ripe.
+	ripe map[takeover]time.Duration
+	// latest is each region's highest such term.
+	latest map[pb.Region]uint64
+	// firstHand is the writes that were acknowledged by the very node that checked the lease.
+	firstHand []*history.Call
+}
+
+type takeover struct {
+	from pb.Region
+	term uint64
+}
+
+// watch checks, again and again, that no node holds a lease that the other region has waited out.
+func (r *run) watch() {
+	r.world.After(watchEvery, r.watch)
+	for _, p := range r.processes {
+		if p.core == nil || p.machine.Failure != nil {
+			continue
+		}
+		v, other := p.core.Vitals(), p.region().Other()
+		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
+			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
+		}
+		if v.HoldsLease && v.Standing.Term < r.latest[other] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+			r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), r.latest[other])
+		}
+	}
+}
+
+// excused reports whether one writer is not promised at that time, because an operator's word was
+// false or a region has forgotten what it decided.
+func (r *run) excused(at time.Duration) bool {
+	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Start <= at })
+}
+
+// checkFences checks that no stranded write was acknowledged once its takeover was ripe. An answer
+// that another node passed on may have been on its way for any time, so those prove nothing.
+func (r *run) checkFences() {
+	strandedIn := map[string]uint64{}
+	for _, call := range r.history.Calls {
+		for _, item := range call.Response.GetListStranded().GetItems() {
+			strandedIn[item.Token] = item.Term
+		}
+	}
+	for _, call := range r.firstHand {
+		t := takeover{call.Region, strandedIn[call.Response.GetCommit().GetToken()]}
+		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) {
+			r.failf("a write was acknowledged after the takeover that stranded it, which was ripe at %v: %v", ripe, call)
+		}
+	}
+}
+
+// excuseAbandonedLogs allows the one loss that needs no lost disk. A ruler that is past its budget
+// drops its log. If the deposed region then takes over with what it has, those entries can never
+// reach a ledger; but the takeover must say so with a loss window.
+func (r *run) excuseAbandonedLogs() {
+	if r.logBudgetBytes != tinyBudgetBytes {
+		return
+	}
+	call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+	for _, t := range call.Response.GetListTakeovers().GetItems() {
+		if ruled := r.latest[t.From] > 0 || r.regionLost == t.From.Other(); ruled && len(t.LossWindows) > 0 {
+			r.history.Faults = append(r.history.Faults, &history.Fault{Kind: history.LostDisks, Target: t.From.Name(), End: r.world.Now()})
+		}
+	}
+}
+
+// checkCopies checks that every copy of every shard holds the same. A node answers from its own copy if it has one.
+func (r *run) checkCopies() {
+	for shard := range uint32(r.shards) {
+		request := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Shard: &shard}}}
+		var first *history.Call
+		for _, p := range slices.Concat(r.nodes[pb.East], r.nodes[pb.West]) {
+			r.await("the agreement of all copies", func() error {
+				call := r.clients.askNode(p, request)
+				if first == nil && call.OK() {
+					first = call
+				}
+				if !call.OK() || call.Response.GetDigest().GetDigest() != first.Response.GetDigest().GetDigest() {
+					return fmt.Errorf("%v, but %v", first, call)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// tapped is a machine that says when it is handling an answer from another node.
+type tapped struct {
+	machine.Machine
+	relaying *bool
+}
+
+func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)) {
+	t.Machine.Handle(topic, func(from machine.Sender, body []byte) {
+		*t.relaying = topic == machine.TopicCall || topic == machine.TopicFarWrite
+		receive(from, body)
+		*t.relaying = false
+	})
+}

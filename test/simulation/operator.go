@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// order sends an operator's request. Any outcome is allowed, but the faults are not over until it has one.
+func (f *fault) order(region pb.Region, request *pb.Request, done ...func(*history.Call)) {
+	f.active++
+	f.clients.record(f.clients.send(region, request, func(call *history.Call) {
+		f.log.Warn("ORDER", "call", call)
+		for _, then := range done {
+			then(call)
+		}
+		f.active--
+	}))
+}
+
+func failover(from pb.Region, confirmDown bool) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from, ConfirmDown: confirmDown}}}
+}
+
+func failback(to pb.Region) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}}
+}
+
+// move gives the other region some of the tenants that this one thinks it owns.
+func (f *fault) move() {
+	f.note(f.kind, f.region.Name())
+	owned := &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: f.region}}}
+	f.clients.send(f.region, owned, func(call *history.Call) {
+		move := &pb.MoveRequest{To: f.region.Other()}
+		for _, tenant := range call.Response.GetListTenants().GetItems() {
+			if f.chance(0.6) {
+				move.Tenants = append(move.Tenants, tenant.Name)
+			}
+		}
+		if len(move.Tenants) > 0 {
+			f.later(0, func() { f.order(f.region, &pb.Request{Body: &pb.Request_Move{Move: move}}) })
+		}
+	})
+}
+
+func (f *fault) failback() {
+	f.note(f.kind, f.region.Name())
+	f.order(f.region.Other(), failback(f.region))
+}
+
+// orderedFailover takes over from a region that may be perfectly well. The witness makes that safe.
+func (f *fault) orderedFailover() {
+	f.note(f.kind, f.region.Name())
+	f.order(f.region.Other(), failover(f.region, false))
+}
+
+// disaster is the runbook's case: a region loses the link, then goes down, and an operator says so.
+// It comes back only once the order has been answered and has had time to take effect.
+func (f *fault) disaster() {
+	const takesEffect = 7 * time.Second
+	nodes := f.nodes[f.region]
+	stop, restart := func(p *process) { f.kill(p, true) }, f.revive
+	if f.twoSites && f.chance(0.5) {
+		stop, restart = f.pause, f.resume
+	}
+	f.lasts /= 4
+	f.note(f.kind, f.region.Name())
+	f.block(bothWays(fromSite(machine.East, machine.West)))
+	f.later(f.lasts, func() {
+		for _, p := range nodes {
+			stop(p)
+		}
+		f.lasts = takesEffect
+		down := f.note("down", f.region.Name())
+		// Two regions that each wait for the other's answer would stay down for ever.
+		ended := false
+		end := func(certain bool) {
+			if ended {
+				return
+			}
+			ended = true
+			if !certain {
+				f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
+			}
+			f.later(takesEffect, func() {
+				down.End = f.world.Now()
+				for _, p := range nodes {
+					restart(p)
+				}
+			})
+		}
+		f.order(f.region.Other(), failover(f.region, true), func(call *history.Call) { end(call.OK() || call.NotApplied()) })
+		f.later(10*time.Second, func() { end(false) })
+	})
+}
+
+// falseConfirmDown takes over from a region that is only out of reach, and goes on writing.
+func (f *fault) falseConfirmDown() {
+	f.lasts += 7 * time.Second
+	f.noteLasting(history.FalseWord, f.region)
+	f.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
+	f.later(between(f.rand, 0, 2*time.Second), func() { f.order(f.region.Other(), failover(f.region, true)) })
+}
+
+// rivalTakeovers has each side take over from the other.
+func (f *fault) rivalTakeovers() {
+	f.falseConfirmDown()
+	f.later(between(f.rand, 0, 4*time.Second), func() { f.order(f.region, failover(f.region.Other(), true)) })
+}
+
+// vouch restarts a region that is out of reach, and tells it to go on whatever the other has done.
+func (f *fault) vouch() {
+	f.lasts += 7 * time.Second
+	f.noteLasting(history.FalseWord, f.region)
+	f.block(bothWays(outOfSite(f.site())))
+	f.lasts = between(f.rand, 0, time.Second)
+	f.down(f.nodes[f.region]...)
+	f.later(between(f.rand, 3*time.Second, 6*time.Second), func() {
+		f.order(f.region, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "region", AcceptRisk: true}}})
+	})
+}
+
+// failBack moves a region's tenants home, and returns nil once all are there.
+func (r *run) failBack(home pb.Region) error {
+	tenants, err := r.clients.tenants(home)
+	for _, tenant := range tenants {
+		if tenant.Home == home && tenant.Owner != home {
+			return fmt.Errorf("%s is away: %v", tenant.Name, r.clients.record(r.clients.ask(home.Other(), failback(home))))
+		}
+	}
+	return err
+}

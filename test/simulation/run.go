@@ -1,0 +1,171 @@
+// Package simulation runs whole clusters of the real core on simulated machines, under faults drawn
+// from a seed, and judges what the clients saw.
+//
+// A run has four parts: the cluster forms; clients work while faults overlap; every fault ends, and
+// the cluster must recover with no help from an operator; and the history is checked. The same seed
+// gives the same run, message for message.
+//
+// The plan of faults has its own random numbers, so a seed keeps its faults when the code changes.
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/sim"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// recoveryLimit is how long the cluster may take over anything once no fault is left.
+const recoveryLimit = 90 * time.Second
+
+var regions = [...]pb.Region{pb.East, pb.West}
+
+// Result is what one run showed.
+type Result struct {
+	// Setting describes the cluster and the kinds of fault that the seed chose.
+	Setting string
+	History *history.History
+	// Report is nil if the run failed before its history could be judged.
+	Report *history.Report
+	// Trace is a hash of every message and answer, with its time.
+	Trace uint64
+	Err   error
+}
+
+// run is one simulated cluster with its clients and its faults.
+type run struct {
+	setting
+	world *sim.World
+	log   *slog.Logger
+	// plan draws the setting and the faults; the world draws everything else.
+	plan *rand.Rand
+
+	*cluster
+	network *network
+	clients *clients
+	history *history.History
+	trace   trace
+	fences
+	// lasting is the faults that end only when the cluster has recovered.
+	lasting []*history.Fault
+	// active counts the faults that are yet to be undone.
+	active int
+	// diskLost says which regions have lost a disk. One more might take the last copy of a write.
+	diskLost map[pb.Region]bool
+	// regionLost is the region that has lost all its disks, if one has.
+	regionLost pb.Region
+	errs       []error
+}
+
+// Run simulates the cluster of one seed. What its nodes log goes to logs.
+func Run(seed uint64, logs slog.Handler) (result Result) {
+	r := newRun(seed, logs)
+	result = Result{Setting: r.setting.String(), History: r.history}
+	defer func() {
+		if p := recover(); p != nil {
+			r.failf("panic: %v\n%s", p, debug.Stack())
+		} else {
+			r.shutDown()
+		}
+		result.Trace, result.Err = r.trace.sum, errors.Join(r.errs...)
+	}()
+
+	for _, part := range []func(){r.form, r.suffer, r.recover, r.observe} {
+		if part(); len(r.errs) > 0 {
+			return result
+		}
+	}
+	r.excuseAbandonedLogs()
+	r.checkFences()
+	r.checkCopies()
+	result.Report = history.Check(r.history)
+	r.errs = append(r.errs, result.Report.Err())
+	return result
+}
+
+func newRun(seed uint64, logs slog.Handler) *run {
+	r := &run{
+		world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
+		history: &history.History{}, diskLost: map[pb.Region]bool{},
+		fences: fences{ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{}},
+	}
+	r.world.Logs, r.world.Sent = logs, r.traceMessage
+	r.log = r.world.Log()
+	r.setting = drawSetting(r.plan)
+	r.network = newNetwork(r.world)
+	r.cluster = newCluster(r)
+	r.clients = newClients(r, seed)
+	return r
+}
+
+func (r *run) failf(format string, args ...any) {
+	r.errs = append(r.errs, fmt.Errorf("at %v: %w", r.world.Now().Round(time.Millisecond), fmt.Errorf(format, args...)))
+}
+
+// await lets time pass until try succeeds, and fails the run if that takes too long.
+func (r *run) await(what string, try func() error) bool {
+	for deadline := r.world.Now() + recoveryLimit; len(r.errs) == 0; r.world.Run(500 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return true
+		}
+		if r.world.Now() > deadline {
+			r.failf("%s did not happen within %v: %w", what, recoveryLimit, err)
+		}
+	}
+	return false
+}
+
+func (r *run) awaitRest(after string) bool {
+	return r.await("rest after "+after, func() error { return history.AtRest(r.clients.ask) })
+}
+
+// form starts every process, a little apart, and creates the tenants.
+func (r *run) form() {
+	for _, p := range r.processes {
+		r.world.After(r.world.Between(0, 500*time.Millisecond), func() { r.start(p) })
+	}
+	r.world.Run(time.Second)
+	if r.awaitRest("the start") {
+		r.clients.createTenants()
+	}
+}
+
+// suffer runs the clients through the plan of faults, until the last has been undone.
+func (r *run) suffer() {
+	r.planFaults()
+	r.watch()
+	r.clients.start()
+	r.world.Run(r.duration)
+	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })
+	r.world.Run(2 * time.Second)
+	r.clients.stop()
+}
+
+// recover demands that the cluster comes to rest by itself, and that everything then works again.
+func (r *run) recover() {
+	r.log.Info("every fault has ended")
+	r.network.calm()
+	if !r.awaitRest("the faults") || !r.await("every copy's recovery", r.allReady) {
+		return
+	}
+	for _, f := range r.lasting {
+		f.End = r.world.Now()
+	}
+	for _, region := range regions {
+		r.await("a failback to "+region.Name(), func() error { return r.failBack(region) })
+	}
+	r.await("a write to every tenant", r.clients.writeEverywhere)
+	r.await("an answer to every request", r.clients.allAnswered)
+	r.awaitRest("the last writes")
+}
+
+func (r *run) observe() {
+	r.await("the final observations", func() error { return r.history.Observe(r.clients.ask) })
+}

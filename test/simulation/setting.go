@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+)
+
+// tinyBudgetBytes is a log budget that a few seconds of writes exceed.
+const tinyBudgetBytes = 16 << 10
+
+// setting is what a seed chooses before the run begins.
+type setting struct {
+	nodesPerRegion, shards, tenants int
+	twoSites, manualFailover        bool
+	replaceAfter, logRetention      time.Duration
+	logBudgetBytes                  uint64
+
+	// duration is how long faults go on starting, and faultGap the mean time between two.
+	duration, faultGap time.Duration
+	// requestGap is the mean time between a region's requests.
+	requestGap time.Duration
+	// kinds is the faults of this run. A few kinds, often, reach deeper than all kinds, seldom.
+	kinds []faultKind
+}
+
+func drawSetting(r *rand.Rand) setting {
+	s := setting{
+		nodesPerRegion: pick(r, 3, 3, 3, 4, 5),
+		shards:         pick(r, 1, 2, 2, 3),
+		tenants:        pick(r, 2, 4, 8),
+		twoSites:       r.IntN(3) == 0,
+		manualFailover: r.IntN(5) == 0,
+		replaceAfter:   pick(r, 5*time.Second, time.Hour),
+		logRetention:   pick(r, 2*time.Second, time.Hour, time.Hour),
+		logBudgetBytes: pick[uint64](r, tinyBudgetBytes, 1<<30, 1<<30),
+		duration:       pick(r, 20*time.Second, 40*time.Second, 60*time.Second),
+		faultGap:       pick(r, time.Second, 3*time.Second, 6*time.Second),
+		requestGap:     pick(r, 20*time.Millisecond, 50*time.Millisecond, 100*time.Millisecond),
+	}
+	for range 2 + r.IntN(7) {
+		s.kinds = append(s.kinds, pick(r, faultKinds...))
+	}
+	return s
+}
+
+func (s setting) String() string {
+	mode := "a witness"
+	if s.twoSites {
+		mode = "two sites"
+	} else if s.manualFailover {
+		mode = "a witness, manual failover"
+	}
+	var kinds []string
+	for _, kind := range s.kinds {
+		kinds = append(kinds, kind.name)
+	}
+	return fmt.Sprintf("%d nodes a region, %d shards, %s, logs kept for %v or %d bytes; for %v, every %v: %s",
+		s.nodesPerRegion, s.shards, mode, s.logRetention, s.logBudgetBytes, s.duration, s.faultGap, strings.Join(kinds, ", "))
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func between(r *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(r.Int64N(int64(most-least)+1))
+}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tidewell.dev/homeport/internal/history"
+)
+
+var (
+	from   = flag.Uint64("from", 1, "the first seed")
+	seeds  = flag.Uint64("seeds", 20, "how many seeds to run")
+	replay = flag.Uint64("seed", 0, "run only this seed, with the nodes' logs")
+	tenant = flag.String("tenant", "", "with -seed, also print this tenant's timeline")
+)
+
+func TestSeeds(t *testing.T) {
+	if *replay != 0 {
+		result := Run(*replay, slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		if *tenant != "" {
+			result.History.Show(os.Stdout, *tenant)
+		}
+		t.Log(result.Setting, "\n", result.Report)
+		judge(t, *replay, result)
+		return
+	}
+	var list []uint64
+	for i := range *seeds {
+		list = append(list, *from+i)
+	}
+	runAll(t, list)
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	text, err := os.ReadFile("testdata/seeds.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var list []uint64
+	for line := range strings.Lines(string(text)) {
+		line, _, _ = strings.Cut(line, "#")
+		for word := range strings.FieldsSeq(line) {
+			seed, err := strconv.ParseUint(word, 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			list = append(list, seed)
+		}
+	}
+	runAll(t, list)
+}
+
+func TestASeedGivesOneRun(t *testing.T) {
+	traces := map[uint64]bool{}
+	for i := range max(*seeds/5, 2) {
+		first, second := Run(*from+i, slog.DiscardHandler), Run(*from+i, slog.DiscardHandler)
+		if first.Trace != second.Trace {
+			t.Errorf("seed %d gave the traces %x and %x (%s)", *from+i, first.Trace, second.Trace, first.Setting)
+		}
+		if traces[first.Trace] {
+			t.Errorf("seed %d gave the trace of another seed", *from+i)
+		}
+		traces[first.Trace] = true
+	}
+}
+
+func judge(t *testing.T, seed uint64, result Result) {
+	if result.Err != nil {
+		t.Errorf("seed %d failed; replay it with: make simulate SEED=%d\n%s\n%v", seed, seed, result.Setting, result.Err)
+	}
+}
+
+// runAll runs the seeds on every core, and logs how much they exercised.
+func runAll(t *testing.T, list []uint64) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	var sum totals
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(list)); i = next.Add(1) - 1 {
+				result := Run(list[i], slog.DiscardHandler)
+				judge(t, list[i], result)
+				sum.add(result)
+			}
+		})
+	}
+	workers.Wait()
+	t.Log(&sum)
+}
+
+type totals struct {
+	mu           sync.Mutex
+	runs, failed int
+	history.Report
+}
+
+func (s *totals) add(result Result) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runs++
+	if result.Err != nil {
+		s.failed++
+	}
+	if r := result.Report; r != nil {
+		s.Calls += r.Calls
+		s.Faults += r.Faults
+		s.Takeovers += r.Takeovers
+		s.Acknowledged += r.Acknowledged
+		s.Stranded += r.Stranded
+		s.Lost += r.Lost
+	}
+}
+
+func (s *totals) String() string {
+	return fmt.Sprintf("%d runs, %d failed: %d faults, %d takeovers, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
+		s.runs, s.failed, s.Faults, s.Takeovers, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
+}
