@@ -58,7 +58,7 @@ func getStatus(in *input) *pb.Request {
 
 func getDigest(in *input) *pb.Request {
 	request := &pb.DigestRequest{}
-	if shard := in.number(shardParameter, 32); shard != nil {
+	if shard := in.number(shardParameter, 31); shard != nil {
 		request.Shard = new(uint32(*shard))
 	}
 	return &pb.Request{Body: &pb.Request_Digest{Digest: request}}

@@ -171,7 +171,7 @@ func postCommit(in *input) *pb.Request {
 func commitOf(in *input, ops ...*pb.Op) *pb.Request {
 	request := &pb.CommitRequest{Tenant: in.text(tenantParameter), Ops: ops,
 		IdempotencyKey: in.condition(idempotencyParameter), Both: in.is(durabilityParameter, "both")}
-	if epoch := in.number(epochParameter, 64); epoch != nil {
+	if epoch := in.number(epochParameter, 63); epoch != nil {
 		// Zero would mean any epoch. Here it is one that no tenant has, like the largest.
 		request.Epoch = cmp.Or(*epoch, math.MaxUint64)
 	}

@@ -55,7 +55,7 @@ func readLog(in *input) *pb.Request {
 	if !origin.Valid() || pb.LogName(origin, uint32(shard)) != name {
 		in.refuse(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such log; /v1/logs lists them"))
 	}
-	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 64), Limit: in.limit(), WaitMs: in.waitMs()}
+	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 63), Limit: in.limit(), WaitMs: in.waitMs()}
 	if place, given := in.place(); given {
 		request.After = &place
 	}
