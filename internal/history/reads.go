@@ -67,8 +67,8 @@ func (r *reader) checkRefused(call *Call) {
 	truthful := true
 	switch call.Code() {
 	case pb.Code_CODE_STRANDED:
-		// A rival takeover that lost, or one whose region then lost its disks, said so in good faith.
-		truthful = w.fate != survived || r.during(FalseWord, call.Start, call.End) != nil || r.disksLostIn(call.Region, call.Start)
+		// A takeover that later lost to a rival, or whose region lost its disks, said so in good faith.
+		truthful = w.fate != survived || r.during(FalseWord, call.Start, forever) != nil || r.disksLostIn(call.Region, call.Start)
 		truthful = truthful && !(call.Final && w.fate == lost)
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil

@@ -84,7 +84,7 @@ func (s *Service) Standing() Standing {
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Deposed: reign.Deposed(),
 		Ripe: word.GetRipe(), Waiting: word.GetWaiting(), Vouched: word.GetVouched(),
-		LinkUp: v.link.up(s.m.Now()), Witness: witness,
+		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.probed, Witness: witness,
 	}
 }
 

@@ -1,6 +1,9 @@
 package lease
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // Standing is what a node knows of its region's right to write. It may be out of date; only
 // Holder.Holds may decide that a write is acknowledged.
@@ -23,6 +26,8 @@ type Standing struct {
 	Vouched bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
+	// LinkSeen is when the latest answered probe was sent, or zero if none has been answered.
+	LinkSeen machine.Instant
 	// Witness is "up", "down" or "none".
 	Witness string
 }

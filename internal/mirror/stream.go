@@ -56,6 +56,10 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
 	s.lag.counted = now.Add(-time.Duration(sh.State().LagMs) * time.Millisecond)
+	// What the last leader recorded may be a tick old, and this node has watched the link meanwhile.
+	if standing := mr.lease.Standing(); !standing.LinkUp && standing.LinkSeen != 0 {
+		s.lag.counted = min(s.lag.counted, standing.LinkSeen)
+	}
 	s.ticked = now
 	s.resetSender()
 	return s

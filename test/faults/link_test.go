@@ -45,6 +45,22 @@ func TestCut(t *testing.T) {
 	}
 }
 
+func TestLagOutlivesItsLeaders(t *testing.T) {
+	r := start(t, local.Options{})
+	r.cut()
+	began := r.Now()
+	r.status(east, "reports some lag", func(s *pb.StatusResponse) bool { return s.Link.LagSeconds > 3 })
+	for _, node := range r.nodes("east") {
+		resume := r.pause(node)
+		age := r.Now() - began
+		if status := r.leadsNothing(east, node); status.Link.LagSeconds < age.Seconds()-1 {
+			t.Errorf("%v into a cut the lag is %v", age, status.Link)
+		}
+		resume()
+	}
+	r.finishUnharmed()
+}
+
 func TestFlappingLink(t *testing.T) {
 	r := start(t, local.Options{})
 	for i := range 16 {

@@ -56,13 +56,18 @@ func TestRestartEveryNodeAtOnce(t *testing.T) {
 	r.finishUnharmed()
 }
 
+func (r *run) leadsNothing(region pb.Region, node string) *pb.StatusResponse {
+	r.t.Helper()
+	return r.status(region, "has leaders other than "+node, func(s *pb.StatusResponse) bool {
+		return s.ShardsSilent == 0 && !slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Leader == node })
+	})
+}
+
 func TestStalledNode(t *testing.T) {
 	r := start(t, local.Options{})
 	for _, node := range r.nodes("east") {
 		resume := r.pause(node)
-		r.status(east, "has leaders other than "+node, func(s *pb.StatusResponse) bool {
-			return s.ShardsSilent == 0 && !slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Leader == node })
-		})
+		r.leadsNothing(east, node)
 		r.traffic(east)
 		resume()
 		r.ready(node)
