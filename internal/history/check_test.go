@@ -65,6 +65,15 @@ func TestAllowed(t *testing.T) {
 			s.vanishes()
 			s.inBoth(func(e *ending) { e.takeover.LossWindows = []*pb.LossWindow{{Log: "east.0", AfterOffset: 2}} })
 		},
+		"a loss that only a token shows": func(s *story) {
+			s.fault(LostDisks, "east")
+			s.fault(OldDisks, "east")
+			s.vanishes()
+		},
+		"a region fenced by order during a cut": func(s *story) {
+			s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: pb.East}}}, nil))
+			isFencedInCut(s)
+		},
 		"a trimmed log": func(s *story) { s.inBoth(func(e *ending) { e.logs[pb.East] = e.logs[pb.East][1:] }) },
 		"a forced replay": func(s *story) {
 			s.resolve(&pb.ResolveRequest{Force: true}, replayed)
@@ -171,11 +180,7 @@ var violations = []struct {
 		s.inCut(s.commit(pb.East, "k5", put("c", "5"), unknown()))
 		s.survives(put("c", "5"))
 	}},
-	{ruleCutServes, "a cut fences a region", func(s *story) {
-		for i := range 2 * enoughTries {
-			s.inCut(s.commit(pb.East, "", put("c", fmt.Sprint(i)), refused(pb.Code_CODE_FENCED)))
-		}
-	}},
+	{ruleCutServes, "a cut fences a region", isFencedInCut},
 	{ruleCutReported, "lag reads zero in a cut", func(s *story) {
 		s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}},
 			&pb.Response{Body: &pb.Response_Status{Status: &pb.StatusResponse{Link: &pb.Link{}}}}))
@@ -190,6 +195,12 @@ var violations = []struct {
 		s.get(pb.West, "a", "", found("1", "etag-1.1"))
 	}},
 	{ruleLoss, "a loss is not reported", func(s *story) { s.fault(LostDisks, "east"); s.vanishes() }},
+}
+
+func isFencedInCut(s *story) {
+	for i := range 2 * enoughTries {
+		s.inCut(s.commit(pb.East, "", put("c", fmt.Sprint(i)), refused(pb.Code_CODE_FENCED)))
+	}
 }
 
 func failsTrueCondition(s *story) {
