@@ -43,5 +43,6 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter, "how long a node may be away before its copies are rebuilt on others")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
 	flags.Var(&c.LogBudget, "log-budget", "the disk that this node's logs may take")
+	command.AddCommand(memberCommands()...)
 	return command
 }

@@ -1,0 +1,53 @@
+package members
+
+import (
+	"encoding/json"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+func TestTheNodeCommands(t *testing.T) {
+	r := start(t, local.Options{})
+	run := func(line string, succeeds bool, saying string) string {
+		t.Helper()
+		arguments := append(strings.Fields(line), "--cluster", r.LayoutPath())
+		output, err := exec.CommandContext(t.Context(), harness.Binary(t), arguments...).CombinedOutput()
+		if (err == nil) != succeeds || !regexp.MustCompile(saying).Match(output) {
+			t.Fatalf("homeport %s: %v\n%s\nwant %s", line, err, output, saying)
+		}
+		t.Logf("$ homeport %s\n%s", line, output)
+		return string(output)
+	}
+	run("node drain east-0", false, "add a node first")
+	run("node add east-3", false, "check that it runs")
+
+	_, err := r.AddNode("east")
+	r.Must(err)
+	r.until("east-3 calls", func(nodes []*pb.Node) bool { return len(nodes) == 4 })
+	run("node list", true, `(?s)east-3 +waiting.*west-2 +up`)
+	harness.Eventually(t, "east-3 says what it needs", func() error {
+		return unless(strings.Contains(r.LogTail("east-3", 100), "homeport node add east-3"), "it does not")
+	})
+	run("node add east-3", true, "east-3 is a member")
+	run("node remove east-0", false, "drain it first")
+	run("node drain east-0", true, `(?s)copies left to move: \d+.*east-0 is drained`)
+	run("node remove east-0 --region east", true, "east-0 is removed")
+	r.Must(r.Stop("east-0"))
+	r.holding(12, 12, 12)
+
+	var nodes []struct {
+		Name   string
+		Copies int
+	}
+	r.Must(json.Unmarshal([]byte(run("node list --region east --json", true, "")), &nodes))
+	if len(nodes) != 3 || nodes[2].Name != "east-3" || nodes[2].Copies != shards {
+		t.Errorf("%+v", nodes)
+	}
+	r.finish()
+}
