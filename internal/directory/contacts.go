@@ -89,10 +89,24 @@ func (st *steward) callRoll(now machine.Instant) {
 			st.noticed()
 		}
 	}
+	if st.hailing.due(now, beat(len(st.founders.Members))) {
+		st.hailRemovedFounders(roll)
+	}
 	if len(st.contacts) > len(roll) {
 		maps.DeleteFunc(st.contacts, func(name string, c *contact) bool {
 			return now > c.deadline && findMember(&chart{Members: roll}, name) == nil
 		})
+	}
+}
+
+// hailRemovedFounders keeps calling the first founders after they have left. Started again on empty
+// disks, they would otherwise take the region for a new one and found it a second time.
+func (st *steward) hailRemovedFounders(roll []*member) {
+	for _, name := range st.firstSeats {
+		address := findMember(st.founders, name).Peer
+		if st.contacts[name] == nil && !slices.ContainsFunc(roll, func(m *member) bool { return m.Peer == address }) {
+			st.hint(st.peer(address))
+		}
 	}
 }
 

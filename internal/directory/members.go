@@ -66,7 +66,7 @@ func (st *steward) changeNode(r *pb.ChangeNodeRequest) (*chart, error) {
 	}
 	groups := st.groupsOn(m.Name)
 	if r.Change == "remove" && len(groups) > 0 && st.up(m.Name) {
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is up and holds %d copies: drain it first", m.Name, len(groups))
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is up and still holds copies: drain it first", m.Name)
 	}
 	if err := st.canSpare(m, groups); err != nil {
 		return nil, err

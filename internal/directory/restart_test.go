@@ -227,3 +227,15 @@ func TestPowerFailsWhileTheRegionForms(t *testing.T) {
 		r.kill(r.nodes...)
 	}
 }
+
+func TestRemovedFoundersDoNotFoundTheRegionAgain(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	founders := slices.Clone(r.nodes)
+	r.grow("...")
+	r.retire(founders...)
+	r.wipe(founders...)
+	r.start(founders...)
+	r.world.Run(time.Minute)
+	r.settle()
+	r.awaitState(founders[0], "waiting")
+}

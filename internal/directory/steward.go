@@ -16,6 +16,7 @@ type steward struct {
 	called   machine.Instant // when the roll last was
 	greeted  []*contact      // await the next barrier
 	barring  bool            // a barrier is under way
+	hailing  pacer
 	warning  pacer
 
 	proposals  []proposal
