@@ -47,13 +47,13 @@ func (h *Host) apply(jobs []*applyJob) {
 // run may be off the loop, which waits for it.
 func (j *applyJob) run() {
 	g := j.group
-	j.applied = &replicapb.Applied{Roster: g.applied.Roster, RestartTerm: g.applied.RestartTerm}
+	j.applied = &replicapb.Applied{Roster: g.applied.Roster, RestartTerm: g.applied.RestartTerm, Lineage: g.applied.Lineage}
 	for _, e := range j.request.Entries {
 		j.applied.Index, j.applied.Term = e.GetIndex(), e.GetTerm()
 		if roster := rosterIn(e); roster != nil {
 			j.applied.Roster = roster
 		} else if restart := restartIn(e); restart != nil {
-			j.applied.RestartTerm = e.GetTerm()
+			j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
 			j.entries = append(j.entries, Entry{Restart: restart})
 		} else {
 			j.entries = appendProposals(j.entries, e)

@@ -98,7 +98,7 @@ func (r *benchRun) start(b *testing.B) []*Group {
 			if err != nil {
 				panic(err)
 			}
-			b.Cleanup(func() { p.Close(); _ = h.Close() })
+			b.Cleanup(func() { p.Close(func() { _ = h.Close() }) })
 			for id := range GroupID(benchGroups) {
 				h.Place(id, slices.Concat(names[id%3:], names[:id%3]))
 				if int(id%3) == i {

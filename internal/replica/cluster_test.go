@@ -34,6 +34,7 @@ type cluster struct {
 
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
+	mayForget    bool       // then the history is whatever the last leader holds
 	written      int
 	messages     map[machine.Topic]int
 }
@@ -224,6 +225,10 @@ func (c *cluster) settle() {
 			if leader == nil || leader.node.name != placement[0] || !leader.group.settled() {
 				return false
 			}
+			if c.mayForget {
+				c.history[id], _ = leader.read()
+				c.acknowledged[id] = len(c.history[id])
+			}
 			for _, n := range c.nodes {
 				l := n.lists[GroupID(id)]
 				if n.host != nil && (!n.host.Ready() || (l != nil) != slices.Contains(placement, n.name)) {
@@ -289,7 +294,7 @@ func (l *list) propose() error {
 func (l *list) barrier() {
 	want := l.cluster.acknowledged[l.group.ID()]
 	l.group.Barrier(func(err error) {
-		if err == nil && l.length < want {
+		if err == nil && l.length < want && !l.cluster.mayForget {
 			l.cluster.t.Errorf("%s passed a barrier with %d values of %d", l.node.name, l.length, want)
 		}
 	})
@@ -331,7 +336,7 @@ func (l *list) Applied() {
 	for _, value := range l.fresh {
 		if l.length == len(c.history[id]) {
 			c.history[id] = append(c.history[id], value)
-		} else if l.length > len(c.history[id]) || c.history[id][l.length] != value {
+		} else if !c.mayForget && (l.length > len(c.history[id]) || c.history[id][l.length] != value) {
 			c.t.Fatalf("at %v, %s applied %.20q at place %d of group %d, against the others\n%s", c.Now(), l.node.name, value, l.length, id, c)
 		}
 		l.length++
@@ -344,7 +349,7 @@ func (l *list) Applied() {
 
 func (l *list) Changed(s Status) {
 	l.status = s
-	if owed := l.node.owed[l.group.ID()]; s.Ready && l.length < owed {
+	if owed := l.node.owed[l.group.ID()]; s.Ready && l.length < owed && !l.cluster.mayForget {
 		l.cluster.t.Errorf("at %v, %s is ready with %d values of %d\n%s", l.cluster.Now(), l.node.name, l.length, owed, l.cluster)
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,78 +40,33 @@ func (g *Group) suspect() {
 	g.wake()
 }
 
-// answer returns a node's report, if it was written in this era and since this copy became suspect.
-func (g *Group) answer(node string) *replicapb.Report {
-	if r := g.reports[node]; r.GetEcho() == g.nonce && r.Era.GetNumber() == g.era() {
-		return r
-	}
-	return nil
-}
-
-// voters returns all who may be voters: those of the newest roster that is known to be committed, and of
-// the later ones in the best log, since those may be committed without that copy knowing.
-func (g *Group) voters() []string {
-	roster, pending := g.committedRoster()
-	best := g.log.last()
-	asked := without(union(g.placement, roster.GetVoters()), g.host.name)
-	for _, r := range pending {
-		asked = union(asked, r.Voters)
-	}
-	if len(asked) == 0 {
-		// An empty copy that has not been placed knows of nobody, but the others know of it.
-		asked = slices.Sorted(maps.Keys(g.reports))
-	}
-	// asked grows as answers name more voters. Other reports may be from copies that have left.
-	for i := 0; i < len(asked); i++ {
-		r := g.answer(asked[i])
-		if r == nil {
-			continue
-		}
-		if r.Roster.GetIndex() > roster.GetIndex() {
-			roster = r.Roster
-		}
-		if last := (position{r.LastTerm, r.LastIndex}); best.before(last) {
-			best, pending = last, r.Pending
-		}
-		asked = union(asked, r.Roster.GetVoters())
-		for _, later := range r.Pending {
-			asked = union(asked, later.Voters)
-		}
-	}
-	voters := roster.GetVoters()
-	for _, r := range pending {
-		if r.Index > roster.GetIndex() {
-			voters = union(voters, r.Voters)
-		}
-	}
-	return voters
-}
-
 // compare ends the copy's suspicion if it has heard enough. It runs again while the copy is below
 // its floor with no leader, because the log that set the floor may itself have been lost since.
 func (g *Group) compare() {
 	if g.installing || g.compared && (g.leader != nil || !g.log.last().before(g.floor)) {
 		return
 	}
-	voters := g.voters()
-	if len(voters) == 0 && g.found() {
-		voters = g.voters()
+	s := g.survey()
+	if len(s.voters) == 0 && g.found() {
+		s = g.survey()
 	}
+	present, enough := g.quorumOf(s.voters)
+	if !g.holdsMark(s.mark) && g.log.last().index != 0 && (enough || s.running) {
+		g.erase("the group has restarted since this disk was part of it")
+		return
+	}
+	voter := slices.Contains(s.voters, g.host.name)
 	if !g.compared {
-		g.outsider = len(voters) > 0 && !slices.Contains(voters, g.host.name)
+		g.outsider = len(s.voters) > 0 && !voter
 		g.publish()
 	}
-	if !slices.Contains(voters, g.host.name) {
+	if !voter || !enough {
 		return
 	}
-	present, ok := g.quorumOf(voters)
-	if !ok {
-		return
-	}
-	if len(present) < len(voters) && !g.vouched {
+	if len(present) < len(s.voters) && !g.vouched {
 		g.beginEra(present)
 	}
-	g.conclude(without(present, g.host.name), len(voters)-1)
+	g.conclude(s, without(present, g.host.name))
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are
@@ -132,12 +86,12 @@ func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
 // conclude takes on every promise that this copy might have made. A vote went to a candidate, which
 // still has that term. An acknowledged entry came from a leader, and if it was committed then some
 // other voter has it. So the highest term and the best log of all the others cover them all.
-func (g *Group) conclude(others []string, otherVoters int) {
+func (g *Group) conclude(s survey, others []string) {
 	term, floor, sound := g.term(), g.log.last(), 0
 	for _, node := range others {
 		r := g.answer(node)
 		term = max(term, r.Term)
-		if last := (position{r.LastTerm, r.LastIndex}); floor.before(last) {
+		if last := lastOf(r); floor.before(last) && holdsMark(r, s.mark) {
 			floor = last
 		}
 		if r.Sound {
@@ -145,7 +99,7 @@ func (g *Group) conclude(others []string, otherVoters int) {
 		}
 	}
 	g.floor = floor
-	doubtful := g.doubt.term == 0 && (sound < otherVoters || sound == 0)
+	doubtful := g.doubt.term == 0 && (sound < len(s.voters)-1 || sound == 0)
 	if g.compared && !doubtful {
 		return
 	}
@@ -177,9 +131,11 @@ func (g *Group) found() bool {
 		}
 	}
 	g.logger().Debug("founding the group", "voters", g.placement)
+	g.stopRaft() // it may have compared logs with a founder that was then wiped
+	g.compared = false
 	g.log.adoptTerm(1)
 	g.log.append([]*raftpb.Entry{foundingEntry(g.placement)})
-	g.log.head.Commit = 1
+	g.log.head.Commit = foundingIndex
 	g.log.saveHead()
 	return true
 }

@@ -43,6 +43,12 @@ type storm struct {
 }
 
 func runFaults(t *testing.T, seed uint64) *cluster {
+	s := newStorm(t, seed)
+	s.rage(s.crash, s.crashAll, s.pause, s.partition, s.block, s.slowDown, s.saveDisk, s.loseDisk, s.loseDisk, s.move, s.move)
+	return s.cluster
+}
+
+func newStorm(t *testing.T, seed uint64) *storm {
 	s := &storm{cluster: newCluster(t, seed, 3+int(seed%3), 3), oldDisks: map[*node]*vfs.MemFS{}}
 	quick := s.Delay
 	s.Delay = func(from, to machine.Peer) time.Duration {
@@ -56,8 +62,10 @@ func runFaults(t *testing.T, seed uint64) *cluster {
 	s.start(s.nodes...)
 	s.settle()
 	s.load()
+	return s
+}
 
-	faults := []func(*node){s.crash, s.crashAll, s.pause, s.partition, s.block, s.slowDown, s.saveDisk, s.loseDisk, s.loseDisk, s.move, s.move}
+func (s *storm) rage(faults ...func(*node)) {
 	for range 30 {
 		faults[s.Rand.IntN(len(faults))](s.nodes[s.Rand.IntN(len(s.nodes))])
 		s.Run(s.Between(0, 2*time.Second) >> s.Rand.IntN(4))
@@ -67,7 +75,6 @@ func runFaults(t *testing.T, seed uint64) *cluster {
 	s.settle()
 	s.write(1)
 	s.settle()
-	return s.cluster
 }
 
 func (s *storm) load() {
@@ -130,6 +137,10 @@ func (s *storm) loseDisk(n *node) {
 		return
 	}
 	s.forgetful = n
+	s.swapDisk(n)
+}
+
+func (s *storm) swapDisk(n *node) {
 	s.crash(n)
 	if old := s.oldDisks[n]; old != nil && s.Rand.IntN(3) > 0 {
 		n.disk = old
@@ -163,4 +174,23 @@ func (s *storm) move(n *node) {
 		placement[s.Rand.IntN(3)] = n.name
 	}
 	s.place(id, placement...)
+}
+
+// TestRandomLosses lets any number of disks be lost or swapped for older ones, even for ones from a
+// history that the group has since forgotten. Writes may then be lost, but the copies must come to agree.
+func TestRandomLosses(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.mayForget = true
+			s.rage(s.crash, s.crashAll, s.pause, s.partition, s.saveDisk, s.saveDisk, s.swapDisk, s.swapDisk, s.swapAll)
+		})
+	}
+}
+
+func (s *storm) swapAll(*node) {
+	for _, n := range s.nodes {
+		s.swapDisk(n)
+	}
 }

@@ -143,6 +143,10 @@ func (g *Group) receive(from *peer, e envelope) {
 			return
 		}
 	case raftpb.MsgApp:
+		if g.contradictsCommitted(m) {
+			g.erase("its leader has another history")
+			return
+		}
 		if len(m.Entries) > 0 && g.host.syncer.full() {
 			return
 		}

@@ -102,6 +102,10 @@ func (g *Group) hearFollower(from *peer, e envelope) bool {
 		if m.GetTerm() != g.term() {
 			return true
 		}
+		if !g.holdsMark(e.mark) {
+			g.sendReport(from, false) // on which it erases itself
+			return false
+		}
 		if m.GetReject() && m.GetRejectHint() < g.progress(from.name).Match {
 			g.resetProgress(from.name)
 		}

@@ -24,10 +24,11 @@ type raftLog struct {
 	store *logStore
 	head  *replicapb.Head
 
-	slots   []slot              // one for each entry after the base
-	recent  []*raftpb.Entry     // the last entries, at least all that are not applied or not written
-	rosters []*replicapb.Roster // in entries that are not applied
-	damage  error               // met while reading
+	slots    []slot              // one for each entry after the base
+	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
+	rosters  []*replicapb.Roster // in entries that are not applied
+	restarts []restartMark       // likewise
+	damage   error               // met while reading
 }
 
 type slot struct {
@@ -67,6 +68,8 @@ func (l *raftLog) remember(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		if r := rosterIn(e); r != nil {
 			l.rosters = append(l.rosters, r)
+		} else if r := restartIn(e); r != nil {
+			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
 		}
 	}
 }
@@ -80,6 +83,7 @@ func (l *raftLog) cut(index uint64) {
 	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
 	l.slots = l.slots[:keep]
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index >= index })
 }
 
 // release lets go of the memory of the entries up to applied that can be read back.
@@ -88,6 +92,7 @@ func (l *raftLog) release(applied uint64) {
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
 }
 
 func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
@@ -108,7 +113,7 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	if !l.holds(at) {
 		l.restartAt(at)
 	}
-	l.head.Commit = min(max(l.head.Commit, at.index), l.last().index)
+	l.head.Commit = min(max(l.head.Commit, at.index, foundingIndex), l.last().index)
 }
 
 // adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it

@@ -12,9 +12,10 @@ const pollEvery = second / 4
 func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
 	roster, pending := g.committedRoster()
+	lineage, pendingLineage := g.lineage()
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
-		Roster: roster, Pending: pending, Placement: g.placement,
+		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading,
 	}
 }
@@ -50,7 +51,7 @@ func (g *Group) pollAll() {
 
 // consulted lists the other nodes that may know of the group.
 func (g *Group) consulted() []string {
-	return without(union(g.placement, g.voters()), g.host.name)
+	return without(union(g.placement, g.survey().voters), g.host.name)
 }
 
 // reportNoCopy answers for a group that this node has no copy of. It may be a voter that was wiped.
@@ -92,6 +93,9 @@ func (g *Group) hearLeader(r *replicapb.Report) {
 	member := slices.Contains(r.Roster.GetVoters(), name) || slices.Contains(r.Roster.GetLearners(), name)
 	switch {
 	case member:
+		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) {
+			g.erase("its leader has another history")
+		}
 	case g.unplaced():
 		g.erase("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():

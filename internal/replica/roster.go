@@ -29,12 +29,15 @@ func rosterChange(r *replicapb.Roster) *raftpb.ConfChange {
 	return &raftpb.ConfChange{Context: marshal(r)}
 }
 
+// foundingIndex is that of the first roster, which is committed as soon as it is written.
+const foundingIndex = 1
+
 func foundingEntry(voters []string) *raftpb.Entry {
 	data, err := proto.Marshal(rosterChange(&replicapb.Roster{Voters: voters}))
 	if err != nil {
 		panic(err)
 	}
-	return &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: data}
+	return &raftpb.Entry{Index: new(uint64(foundingIndex)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: data}
 }
 
 func rosterIn(e *raftpb.Entry) *replicapb.Roster {

@@ -140,10 +140,12 @@ func (g *Group) send(m *raftpb.Message) {
 	if to == nil || !travels(m.GetType()) || g.lead != nil && g.unseeded(to.name) {
 		return
 	}
+	e := envelope{group: g.id, era: g.era(), doubt: g.doubt, message: m}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
+		e.sound, e.mark = g.sound, lastMark(g.applied.Lineage)
 		m.Commit = new(g.log.head.Commit) // tells the leader when it may fall silent
 	}
-	to.send(envelope{group: g.id, era: g.era(), doubt: g.doubt, sound: g.sound, message: m})
+	to.send(e)
 }
 
 func (g *Group) finishTurn() {

@@ -20,6 +20,7 @@ type envelope struct {
 	era     uint64
 	doubt   doubt
 	sound   bool
+	mark    uint32 // of the last Restart that it has applied
 }
 
 const (
@@ -46,7 +47,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	}
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole)
-	b = appendNumbers(b, uint64(e.group), flags, e.era, e.doubt.term, uint64(m.GetType()),
+	b = appendNumbers(b, uint64(e.group), flags, e.era, uint64(e.mark), e.doubt.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
 	for _, entry := range m.Entries {
@@ -63,7 +64,7 @@ func (d *decoder) envelope() envelope {
 		d.require(e.report.UnmarshalVT(d.bytes()) == nil)
 		return e
 	}
-	e.era, e.sound = d.number(), flags&flagSound != 0
+	e.era, e.mark, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
 	e.doubt = doubt{term: d.number(), whole: flags&flagWhole != 0}
 
 	v := &struct {

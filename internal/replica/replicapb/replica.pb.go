@@ -142,7 +142,9 @@ type Applied struct {
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Roster *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The term of the last Restart entry.
-	RestartTerm   uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	RestartTerm uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
+	// Marks of the last few Restart entries, oldest first.
+	Lineage       []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Applied) GetRestartTerm() uint64 {
 		return x.RestartTerm
 	}
 	return 0
+}
+
+func (x *Applied) GetLineage() []uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // Head is what a copy's log holds beside its entries.
@@ -367,14 +376,17 @@ type Report struct {
 	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm  uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The last that it knows to be committed, and those after it in its log.
-	Roster        *Roster   `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
-	Pending       []*Roster `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
-	Placement     []string  `protobuf:"bytes,10,rep,name=placement,proto3" json:"placement,omitempty"`
-	Suspect       bool      `protobuf:"varint,11,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	Sound         bool      `protobuf:"varint,12,opt,name=sound,proto3" json:"sound,omitempty"`
-	Leading       bool      `protobuf:"varint,13,opt,name=leading,proto3" json:"leading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Roster    *Roster   `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"`
+	Pending   []*Roster `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
+	Placement []string  `protobuf:"bytes,10,rep,name=placement,proto3" json:"placement,omitempty"`
+	// Marks of the Restart entries that it knows to be committed, and of those after them in its log.
+	Lineage        []uint32 `protobuf:"fixed32,14,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	PendingLineage []uint32 `protobuf:"fixed32,15,rep,packed,name=pending_lineage,json=pendingLineage,proto3" json:"pending_lineage,omitempty"`
+	Suspect        bool     `protobuf:"varint,11,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Sound          bool     `protobuf:"varint,12,opt,name=sound,proto3" json:"sound,omitempty"`
+	Leading        bool     `protobuf:"varint,13,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -473,6 +485,20 @@ func (x *Report) GetPending() []*Roster {
 func (x *Report) GetPlacement() []string {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *Report) GetLineage() []uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Report) GetPendingLineage() []uint32 {
+	if x != nil {
+		return x.PendingLineage
 	}
 	return nil
 }
@@ -889,12 +915,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06Roster\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\x88\x01\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xa2\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\x06roster\x18\x03 \x01(\v2\x18.homeport.replica.RosterR\x06roster\x12!\n" +
-	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\"\xab\x01\n" +
+	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
+	"\alineage\x18\x05 \x03(\aR\alineage\"\xab\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -907,7 +934,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\x8b\x03\n" +
+	"heirNonces\"\xce\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -921,6 +948,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\apending\x18\t \x03(\v2\x18.homeport.replica.RosterR\apending\x12\x1c\n" +
 	"\tplacement\x18\n" +
 	" \x03(\tR\tplacement\x12\x18\n" +
+	"\alineage\x18\x0e \x03(\aR\alineage\x12'\n" +
+	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
 	"\aleading\x18\r \x01(\bR\aleading\"k\n" +

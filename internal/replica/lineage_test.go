@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// forkedCluster has gone back to older disks and written on. It also returns a's disk from the history
+// that was forgotten, which is longer and has reached a higher term.
+func forkedCluster(t *testing.T) (c *cluster, rival *vfs.MemFS) {
+	c = running(t, 3, 1)
+	c.settle()
+	before := len(c.history[0])
+	old := []*vfs.MemFS{c.nodes[0].copyOfDisk(), c.nodes[1].copyOfDisk(), c.nodes[2].copyOfDisk()}
+	for range 3 {
+		c.kill(c.nodes...)
+		c.start(c.nodes...)
+		c.write(20)
+	}
+	c.kill(c.nodes...)
+	rival = c.node("a").disk
+
+	c.forget(0, before)
+	for i, n := range c.nodes {
+		n.disk = old[i]
+	}
+	c.start(c.nodes...)
+	c.write(5)
+	c.settle()
+	return c, rival
+}
+
+func TestARivalHistoryYieldsToTheRunningOne(t *testing.T) {
+	c, rival := forkedCluster(t)
+	c.kill(c.node("a"))
+	c.node("a").disk = rival
+	c.start(c.node("a"))
+	c.write(1)
+	c.settle()
+}
+
+func TestARivalHistoryYieldsToTheMajority(t *testing.T) {
+	c, rival := forkedCluster(t)
+	c.kill(c.nodes...)
+	c.node("a").disk = rival
+	c.start(c.nodes...)
+	c.write(1)
+	c.settle()
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/replica/replicapb"
+)
+
+// survey is what a copy can tell of its group, from its own disk and the answers that it has so far.
+type survey struct {
+	// mark is of the last Restart that is known to be committed. Copies without it are disregarded.
+	mark    uint32
+	running bool // the copy that says so has compared logs
+	// voters are all who may be: those of the newest roster that is known to be committed, and of the
+	// later ones in the best log, since those may be committed without that copy knowing.
+	voters []string
+}
+
+func (g *Group) survey() survey {
+	copies := g.accounts(g.placement)
+	if !slices.ContainsFunc(copies, func(r *replicapb.Report) bool { return r.LastIndex != 0 }) {
+		// Nobody that this copy knows of holds anything, but somebody who knows of it may.
+		copies = g.accounts(slices.Sorted(maps.Keys(g.reports)))
+	}
+	main := mainLine(copies)
+	s := survey{mark: lastMark(main.Lineage), running: !main.Suspect}
+
+	roster, best := main.Roster, main
+	for _, r := range copies {
+		if !holdsMark(r, s.mark) {
+			continue
+		}
+		if r.Roster.GetIndex() > roster.GetIndex() {
+			roster = r.Roster
+		}
+		if lastOf(best).before(lastOf(r)) {
+			best = r
+		}
+	}
+	s.voters = roster.GetVoters()
+	for _, later := range best.Pending {
+		if later.Index > roster.GetIndex() {
+			s.voters = union(s.voters, later.Voters)
+		}
+	}
+	return s
+}
+
+// accounts returns this copy's own report, the answers of some nodes, and those of every voter that
+// any of them names. Other reports may be from copies that have left the group.
+func (g *Group) accounts(nodes []string) (copies []*replicapb.Report) {
+	nodes = union([]string{g.host.name}, nodes)
+	for i := 0; i < len(nodes); i++ {
+		r := g.answer(nodes[i])
+		if i == 0 {
+			r = g.report()
+		} else if r == nil {
+			continue
+		}
+		copies = append(copies, r)
+		nodes = union(nodes, r.Roster.GetVoters())
+		for _, later := range r.Pending {
+			nodes = union(nodes, later.Voters)
+		}
+	}
+	return copies
+}
+
+// answer returns a node's report, if it was written in this era and since this copy became suspect.
+func (g *Group) answer(node string) *replicapb.Report {
+	if r := g.reports[node]; r.GetEcho() == g.nonce && r.Era.GetNumber() == g.era() {
+		return r
+	}
+	return nil
+}
+
+func lastOf(r *replicapb.Report) position { return position{r.LastTerm, r.LastIndex} }
