@@ -153,9 +153,16 @@ func (r *run) ready(node string) {
 	r.eventually(node+" is ready", func() error { return r.notReady(node) })
 }
 
+func (r *run) everyNodeReady() {
+	r.t.Helper()
+	for _, node := range r.layout.Nodes() {
+		r.ready(node.Name)
+	}
+}
+
 func (r *run) notReady(node string) error {
 	if answer := r.cluster.Do(node, http.MethodGet, "/readyz", ""); answer.Status != http.StatusOK {
-		return fmt.Errorf("%d %s %v", answer.Status, answer.Body, answer.Err)
+		return errors.Join(answer.Err, fmt.Errorf("%d %s", answer.Status, answer.Body))
 	}
 	return nil
 }

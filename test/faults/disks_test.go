@@ -80,12 +80,12 @@ func TestVouchingForTwoDisksOfThree(t *testing.T) {
 
 func TestADamagedFileIsHealed(t *testing.T) {
 	t.Parallel()
-	for name, pattern := range map[string]string{"tables": "*.sst", "write-ahead log": "*.log", "manifest": "MANIFEST-*"} {
+	for name, pattern := range map[string]string{"tables": "*.sst", "log": "*.log", "manifest": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			const node = "east-0"
 			r := start(t, local.Options{})
 			r.backlog(east, 1)
-			r.kill(node)() // a restart turns what was written into tables
+			r.wipe(node)() // a copy that is rebuilt has its records in tables, and not only in memory
 			r.ready(node)
 			r.traffic(east, west)
 			restart := r.kill(node)

@@ -147,3 +147,68 @@ func TestAReseedOutlivesItsNodes(t *testing.T) {
 	whole()
 	r.finish()
 }
+
+// In a larger region some shards lose every copy, some two, and some one.
+func TestSeveralNodesLoseTheirDisksAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range staleDisks {
+		for _, nodes := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, " of ", nodes), func(t *testing.T) {
+				r := start(t, local.Options{Nodes: nodes, Shards: 12})
+				r.saveDisks("east")
+				r.traffic(east, west)
+				r.writeToBoth(east, eastShop)
+				whole := together(r.loseDisks(east), r.Fault(history.OldDisks, "east"))
+				var restarts []func()
+				for _, node := range r.nodes("east")[:nodes/2+1] {
+					r.pause(node)
+				}
+				for _, node := range r.nodes("east")[:nodes/2+1] {
+					restarts = append(restarts, spoil(r, node))
+				}
+				together(restarts...)()
+				r.everyNodeReady()
+				r.settled()
+				whole()
+				r.finish()
+			})
+		}
+	}
+}
+
+// East goes on from the past on an operator's word, and writes other things at positions that West
+// already has.
+func TestVouchingForOldDisksDuringACut(t *testing.T) {
+	r := start(t, local.Options{ManualFailover: true})
+	r.saveDisks("east")
+	r.traffic(east, west)
+	safe := r.writeToBoth(east, eastShop)
+	heal := r.cut()
+	whole := together(r.loseDisks(east), r.Fault(history.OldDisks, "east"))
+	r.rollBack("east")()
+	r.state(east, "fenced")
+	r.must(east, vouch("region"))
+	doomed := r.write(east, eastShop)
+	r.refusedByAll(east, read(eastShop, "note", safe.Token))
+	r.traffic(east)
+	heal()
+	r.must(east, read(eastShop, "note", safe.Token))
+	r.settled()
+	whole()
+	r.finish()
+	r.requireStranded(eastShop, doomed)
+}
+
+// All that West wrote after the takeover is gone, and East's stale disks are all that is left.
+func TestTheSurvivorLosesItsDisks(t *testing.T) {
+	r := start(t, local.Options{})
+	safe := r.writeToBoth(west, westShop)
+	_, restartEast := r.loseEast()
+	r.writesAll(west, allTenants(east)...)
+	whole := together(r.loseDisks(west), r.Fault(history.FalseWord, ""))
+	together(r.wipe("west"), restartEast)()
+	r.must(west, read(westShop, "note", safe.Token))
+	r.settled()
+	whole()
+	r.finish()
+}

@@ -79,9 +79,7 @@ func (r *run) finish() *history.Report {
 	r.settled()
 	r.traffic(east, west)
 	r.stopLoad()
-	for _, node := range r.layout.Nodes() {
-		r.ready(node.Name)
-	}
+	r.everyNodeReady()
 	ctx, cancel := context.WithTimeout(r.t.Context(), 2*harness.Patience)
 	defer cancel()
 	var err error

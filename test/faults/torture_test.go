@@ -167,7 +167,8 @@ func (r *torture) witness(l *lane) {
 // operator gives orders that are always safe, and does not care whether they are carried out.
 func (r *torture) operator(l *lane) {
 	l.wait(0.3, 3)
-	to, request := l.region(), (*pb.Request)(nil)
+	to := l.region()
+	var request *pb.Request
 	switch n := l.IntN(30); {
 	case n == 0 && !r.twoSites:
 		request = failover(to)
