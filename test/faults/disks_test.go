@@ -1,8 +1,8 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -84,12 +84,16 @@ func TestADamagedFileIsHealed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const node = "east-0"
 			r := start(t, local.Options{})
-			r.backlog(east, 1)
-			r.wipe(node)() // a copy that is rebuilt has its records in tables, and not only in memory
-			r.ready(node)
+			dir := r.cluster.Node(node).Data
+			r.eventually(node+" has written tables", func() error {
+				if r.backlog(east, 4); len(files(dir, "*.sst")) == 0 {
+					return errors.New("all is still in memory")
+				}
+				return nil
+			})
 			r.traffic(east, west)
 			restart := r.kill(node)
-			r.cluster.Must(damage(r.cluster.Node(node).Data, pattern))
+			damaged := r.damage(files(dir, pattern))
 			restart()
 
 			// A node may stop when it meets the damage. Its supervisor starts it again.
@@ -112,29 +116,40 @@ func TestADamagedFileIsHealed(t *testing.T) {
 			r.writesAll(east, allTenants(east)...)
 			restart()
 			r.finishUnharmed()
+			for path, bad := range damaged {
+				if content, _ := os.ReadFile(path); bytes.HasPrefix(content, bad) {
+					t.Errorf("%s is still damaged", path)
+				}
+			}
 		})
 	}
 }
 
-// damage flips bits throughout the first half of the files that match.
-func damage(dir, pattern string) error {
-	damaged := 0
-	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if matches, _ := filepath.Match(pattern, filepath.Base(path)); err != nil || !matches || entry.IsDir() {
-			return err
+// files returns the files under dir whose names match.
+func files(dir, pattern string) (paths []string) {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if matches, _ := filepath.Match(pattern, filepath.Base(path)); err == nil && matches && !entry.IsDir() {
+			paths = append(paths, path)
 		}
+		return nil // a running node deletes files
+	})
+	return paths
+}
+
+// damage flips bits throughout the first half of each file, and returns what those halves now hold.
+func (r *run) damage(paths []string) map[string][]byte {
+	damaged := map[string][]byte{}
+	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
+		r.cluster.Must(err)
 		for i := min(100, len(content)/4); i < len(content)/2; i += 2000 {
 			content[i] ^= 0x10
-			damaged++
+			damaged[path] = content[:len(content)/2]
 		}
-		return os.WriteFile(path, content, 0o600)
-	})
-	if err == nil && damaged == 0 {
-		return fmt.Errorf("%s has no %s to damage", dir, pattern)
+		r.cluster.Must(os.WriteFile(path, content, 0o600))
 	}
-	return err
+	if len(damaged) == 0 {
+		r.t.Fatalf("there is nothing to damage in %v", paths)
+	}
+	return damaged
 }
