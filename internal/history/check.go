@@ -108,7 +108,10 @@ func (c *checker) checkCreations(names []string) {
 	for _, name := range names {
 		t := c.tenants[name]
 		i := slices.IndexFunc(t.calls, func(call *Call) bool { return call.Response.GetCreateTenant() != nil })
-		if t.info == nil && i >= 0 && !(c.lossReported && c.disksLostSince(t.calls[i].Start)) {
+		if t.info != nil || i < 0 {
+			continue
+		}
+		if at := t.calls[i].Start; c.during(OldDisks, at, forever) == nil && (!c.lossReported || !c.disksLostSince(at)) {
 			gone = append(gone, t.calls[i])
 		}
 	}

@@ -45,7 +45,7 @@ func (t *tenant) checkResolution(w *write) {
 		} else {
 			asked[pb.StrandedState_STRANDED_STATE_REPLAYED] = asked[pb.StrandedState_STRANDED_STATE_REPLAYED] || !call.NotApplied()
 		}
-		if told := call.Response.GetResolved(); told != nil && told.State != w.item.State && !t.takeoverMayFollow(call.Start) {
+		if told := call.Response.GetResolved(); told != nil && told.State != w.item.State && !t.takeoverMayFollow(w.item, call.Start) {
 			t.violate(ruleResolution, "a resolution was acknowledged and then forgotten", call, w.item)
 		}
 	}
@@ -88,9 +88,11 @@ func (t *tenant) checkReplay(w, replay *write) {
 func (t *tenant) partlyKnown() bool { return len(t.trunk.holes) > 0 || t.disksLostSince(0) }
 
 // takeoverMayFollow reports whether something acknowledged then may have been stranded later.
-// The item's own takeover came before it, so that takes a second one.
-func (t *tenant) takeoverMayFollow(at time.Duration) bool {
-	return t.Takeovers > 1 || t.disksLostSince(at)
+// The item's own takeover came before it, so that takes a second one, which may
+// have undone the first.
+func (t *tenant) takeoverMayFollow(item *pb.StrandedWrite, at time.Duration) bool {
+	later := func(takeover *pb.Takeover) bool { return takeover.Term > item.Term }
+	return t.Takeovers > 1 || slices.ContainsFunc(t.final[0].takeovers, later) || t.disksLostSince(at)
 }
 
 func hasPut(ops []*pb.Op) bool {

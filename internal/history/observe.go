@@ -157,15 +157,22 @@ func (o *observer) log(origin pb.Region, shard uint32) {
 	}
 }
 
-// tokens presents the token of every acknowledged write that the logs do not show as surviving,
-// and of each tenant's last.
+// tokens presents the token of every acknowledged write that the logs do not show as surviving, or
+// that shares its slot with another, and of each tenant's last.
 func (o *observer) tokens(calls []*Call) {
 	probes, last := map[string]*Call{}, map[string]*Call{}
+	first := map[slot]*Call{}
 	for _, call := range calls {
 		if ack := call.Response.GetCommit(); ack != nil {
 			last[call.Tenant()] = call
-			if o.logged[slot{call.Tenant(), ack.Epoch, ack.Seq}] != contentOf(call.Request.GetCommit().Ops) {
+			at := slot{call.Tenant(), ack.Epoch, ack.Seq}
+			if o.logged[at] != contentOf(call.Request.GetCommit().Ops) {
 				probes[ack.Token] = call
+			}
+			if rival := first[at]; rival == nil {
+				first[at] = call
+			} else if token := rival.Response.GetCommit().Token; token != ack.Token {
+				probes[ack.Token], probes[token] = call, rival
 			}
 		}
 	}

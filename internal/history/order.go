@@ -114,7 +114,7 @@ func (t *tenant) placeAcknowledged(call, probe *Call) {
 	if w == nil {
 		served := probe != nil && (probe.OK() || probe.Code() == pb.Code_CODE_NOT_FOUND)
 		switch rival := t.bySeq[ack.Seq]; {
-		case rival != nil && is(rival) && len(rival.acks) == 0:
+		case rival != nil && is(rival) && len(rival.acks) == 0 && (probe == nil || served):
 			w = rival
 		case rival == nil && served && ack.Seq <= t.info.GetSeq():
 			w = t.newWrite(ack.Epoch, ack.Seq, ops, survived) // trimmed from the logs
