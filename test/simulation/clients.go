@@ -33,8 +33,7 @@ func newClients(r *run, seed uint64) *clients {
 // send gives a request to any running node of the region. done runs once it is answered or the node
 // has died, or at once if no node runs.
 func (c *clients) send(region pb.Region, request *pb.Request, done func(*history.Call)) *history.Call {
-	running := slices.DeleteFunc(slices.Clone(c.r.nodes[region]), func(p *process) bool { return p.core == nil })
-	if len(running) > 0 {
+	if running := c.r.running(region); len(running) > 0 {
 		return c.sendNode(pick(c.r.world.Rand, running...), request, done)
 	}
 	now, refused := c.r.world.Now(), pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node is running")
@@ -97,7 +96,7 @@ func (c *clients) allAnswered() error {
 
 // ask sends a request and lets time pass until it has ended. It is not recorded.
 func (c *clients) ask(region pb.Region, request *pb.Request) *history.Call {
-	return c.askNode(pick(c.r.world.Rand, c.r.nodes[region]...), request)
+	return c.askNode(pick(c.r.world.Rand, c.r.running(region)...), request)
 }
 
 func (c *clients) askNode(p *process, request *pb.Request) *history.Call {

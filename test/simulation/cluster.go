@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -160,12 +161,17 @@ func (r *run) resume(p *process) {
 	}
 }
 
+// running returns a region's nodes that are up, though perhaps paused.
+func (r *run) running(region pb.Region) []*process {
+	return slices.DeleteFunc(slices.Clone(r.nodes[region]), func(p *process) bool { return p.core == nil })
+}
+
 func (r *run) allReady() error {
-	for _, p := range r.processes {
+	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
 		if p.machine.Failure != nil {
 			r.failf("%s stopped itself: %w", p.name, p.machine.Failure)
 		}
-		if p != r.witness && !p.core.Ready() {
+		if !p.core.Ready() {
 			return fmt.Errorf("%s is not ready", p.name)
 		}
 	}

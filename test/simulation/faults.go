@@ -54,13 +54,7 @@ type fault struct {
 // planFaults draws every fault of the run, and when each node's disk is copied.
 func (r *run) planFaults() {
 	for at := between(r.plan, 0, 2*time.Second); at < r.duration; at += between(r.plan, 0, 2*r.faultGap) {
-		kind := pick(r.plan, r.kinds...)
-		f := &fault{run: r, kind: kind.name, rand: rand.New(rand.NewPCG(r.plan.Uint64(), 0))}
-		f.region = pick(f.rand, regions[:]...)
-		f.victim = pick(f.rand, r.nodes[f.region]...)
-		// Too short to notice, about an election, about a lease, or enough for a takeover.
-		f.lasts = between(f.rand, 0, pick(f.rand, 300*time.Millisecond, 3*time.Second, 8*time.Second, 16*time.Second))
-		r.later(at, func() { kind.inject(f) })
+		r.schedule(at, pick(r.plan, r.kinds...))
 	}
 	for _, region := range regions {
 		// The copies of one region's disks are from one moment, or each from its own.
@@ -70,6 +64,15 @@ func (r *run) planFaults() {
 			r.later(at+between(r.plan, 0, spread), func() { p.oldDisk = p.disk.synced() })
 		}
 	}
+}
+
+func (r *run) schedule(at time.Duration, kind faultKind) {
+	f := &fault{run: r, kind: kind.name, rand: rand.New(rand.NewPCG(r.plan.Uint64(), 0))}
+	f.region = pick(f.rand, regions[:]...)
+	f.victim = pick(f.rand, r.nodes[f.region]...)
+	// Too short to notice, about an election, about a lease, or enough for a takeover.
+	f.lasts = between(f.rand, 0, pick(f.rand, 300*time.Millisecond, 3*time.Second, 8*time.Second, 16*time.Second))
+	r.later(at, func() { kind.inject(f) })
 }
 
 // note records the fault, as lasting its length.
@@ -192,7 +195,7 @@ func (f *fault) loseDisk() {
 
 // loseRegionDisks does that to a whole region. The other must keep its own.
 func (f *fault) loseRegionDisks() {
-	if f.regionLost == f.region.Other() {
+	if f.regionLost == f.region.Other() || f.destroyed[f.region] != nil {
 		return
 	}
 	f.regionLost, f.diskLost[f.region] = f.region, true

@@ -89,7 +89,7 @@ func (r *run) checkCopies() {
 	for shard := range uint32(r.shards) {
 		request := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Shard: &shard}}}
 		var first *history.Call
-		for _, p := range slices.Concat(r.nodes[pb.East], r.nodes[pb.West]) {
+		for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
 			r.await("the agreement of all copies", func() error {
 				call := r.clients.askNode(p, request)
 				if first == nil && call.OK() {

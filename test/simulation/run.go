@@ -2,7 +2,7 @@
 // from a seed, and judges what the clients saw.
 //
 // A run has four parts: the cluster forms; clients work while faults overlap; every fault ends, and
-// the cluster must recover with no help from an operator; and the history is checked. The same seed
+// the cluster must recover by itself; and the history is checked. The same seed
 // gives the same run, message for message.
 //
 // The plan of faults has its own random numbers, so a seed keeps its faults when the code changes.
@@ -58,6 +58,8 @@ type run struct {
 	active int
 	// diskLost says which regions have lost a disk. One more might take the last copy of a write.
 	diskLost map[pb.Region]bool
+	// destroyed is the machine that each region has lost for good, if any.
+	destroyed map[pb.Region]*process
 	// regionLost is the region that has lost all its disks, if one has.
 	regionLost pb.Region
 	errs       []error
@@ -92,7 +94,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 func newRun(seed uint64, logs slog.Handler) *run {
 	r := &run{
 		world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
-		history: &history.History{}, diskLost: map[pb.Region]bool{},
+		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
 		fences: fences{ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{}},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
@@ -140,6 +142,7 @@ func (r *run) form() {
 // suffer runs the clients through the plan of faults, until the last has been undone.
 func (r *run) suffer() {
 	r.planFaults()
+	r.planChores()
 	r.watch()
 	r.clients.start()
 	r.world.Run(r.duration)
@@ -152,6 +155,7 @@ func (r *run) suffer() {
 func (r *run) recover() {
 	r.log.Info("every fault has ended")
 	r.network.calm()
+	r.vouchForSurvivors()
 	if !r.awaitRest("the faults") || !r.await("every copy's recovery", r.allReady) {
 		return
 	}

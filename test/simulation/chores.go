@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// chores is what moves copies and large amounts of data about while the faults go on.
+var chores = []faultKind{
+	{"drain_node", (*fault).drainNode},
+	{"destroy_node", (*fault).destroyNode},
+	{"bulk_load", (*fault).bulkLoad},
+}
+
+// planChores gives half the runs one kind of chore, a few times.
+func (r *run) planChores() {
+	if r.plan.IntN(2) == 0 {
+		return
+	}
+	kind := pick(r.plan, chores...)
+	for range 1 + r.plan.IntN(4) {
+		r.schedule(between(r.plan, 0, r.duration), kind)
+	}
+}
+
+func changeNode(p *process, change string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: p.name, Change: change}}}
+}
+
+// drainNode moves a node's copies away, if the region can spare it, and later puts it back to work.
+func (f *fault) drainNode() {
+	f.note(f.kind, f.victim.name)
+	f.order(f.region, changeNode(f.victim, "drain"))
+	f.later(f.lasts, func() { f.order(f.region, changeNode(f.victim, "add")) })
+}
+
+// destroyNode takes a machine away for good, where another can take its place.
+func (f *fault) destroyNode() {
+	if f.diskLost[f.region] || f.nodesPerRegion == 3 {
+		return
+	}
+	f.diskLost[f.region], f.destroyed[f.region] = true, f.victim
+	f.note(f.kind, f.victim.name).End = 0
+	f.kill(f.victim, true)
+}
+
+// vouchForSurvivors is the one thing that recovery may need of an operator. A copy that restarted
+// while a voter was gone for good cannot compare logs with it.
+func (r *run) vouchForSurvivors() {
+	for _, region := range regions {
+		if r.destroyed[region] != nil {
+			r.world.Run(3 * time.Second) // so that every node that is coming back is known to be up
+			vouch := &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}}
+			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouch)))
+		}
+	}
+}
+
+// bulkLoad writes enough that batches, undos and snapshots take several steps, and Raft's logs are truncated.
+func (f *fault) bulkLoad() {
+	f.note(f.kind, f.region.Name())
+	tenant := fmt.Sprintf("shop-%d", f.rand.IntN(f.tenants))
+	for i := range 12 {
+		document := fmt.Appendf(nil, `{"bulk":%d,"note":"%s"}`, f.rand.Uint64(), strings.Repeat("x", 48<<10))
+		commit := &pb.CommitRequest{Tenant: tenant, Ops: []*pb.Op{{Key: fmt.Sprintf("bulk-%d", i), Value: document}}}
+		f.later(between(f.rand, 0, f.lasts), func() {
+			f.clients.record(f.clients.send(f.region, &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, func(*history.Call) {}))
+		})
+	}
+}
