@@ -10,6 +10,7 @@
 mtype:rule = {
 	only_unlapsed,   // a region extends only a lease that has not lapsed
 	ruler_too,       // the ruler as well: its decision starts one lease, and no more
+	skip_term,       // a region whose lease has lapsed leaves a term out when it takes over
 	wait_out,        // the survivor waits out one lease
 	grant_term,      // a region grants nothing under a term below its own
 	down_throughout, // the operator's word: the other region is down until the wait has ended
@@ -55,10 +56,10 @@ active [2] proctype directory() {
 		printf("%d learns of term %d\n", _pid, me.term)
 	}
 
-	// By hand. Where each took over from the other in turn, the terms would tie; here the later takes the next.
+	// By hand. If both regions' leases had lapsed when each took over, neither can outrank the other.
 	:: d_step {
-		!me.down && !me.ruling && other.down && Max(me.term, other.term) < TERMS ->
-		me.term = Max(me.term, other.term) + 1; me.ruling = true; me.waiting = true;
+		!me.down && !me.ruling && other.down && me.term < TERMS && other.term <= me.term + 1 ->
+		me.term = me.term + (!me.leased && Keeps(skip_term) -> 2 : 1); me.ruling = true; me.waiting = true;
 		other.early = other.leased;
 		lease();
 		printf("%d is told that the other is down, and begins term %d\n", _pid, me.term)

@@ -59,6 +59,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{charter: c, what: "took over, with the witness's vote"}
 	case k.overridden(now):
 		k.decide(c)
+		k.supposeDeposed(now, c)
 		c.Alone = true
 		return &amendment{charter: c, what: "took over, on an operator's word", seed: true}
 	default:
@@ -121,6 +122,17 @@ func (k *keeper) decide(c *leasepb.Charter) {
 		Ruler:      k.region,
 		Reason:     reason,
 		RulerFloor: k.share.floor,
+	}
+}
+
+// supposeDeposed has a region whose lease has lapsed leave a term out. The other may have taken over
+// in that term before it went down, and with no vote nobody can say. So nothing is acknowledged
+// until the shards have taken over, they raise the epochs of their own tenants too, and this reign
+// outranks that one.
+func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
+	if now >= k.share.expires && k.charter.GetReign().Deposed() != k.region {
+		c.Reign.RulerFloor = c.Reign.Term
+		c.Reign.Term++
 	}
 }
 
