@@ -143,8 +143,9 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 }
 
 func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
-	if h.RaftTerm < s.twinRaftTerm && s.heardWithin(searchAfter) {
-		return // from a leader that has been replaced
+	// A lower Raft term is a replaced leader's, unless it is the twin itself, back from lost disks.
+	if h.RaftTerm < s.twinRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
+		return
 	}
 	twin, a := h.Account, s.shard.Account()
 	if from != s.peer || h.RaftTerm != s.twinRaftTerm {
