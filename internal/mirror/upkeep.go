@@ -39,7 +39,7 @@ func (s *stream) tend(standing lease.Standing) {
 		s.undo()
 	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
-	case ruling && uint64(term) > a.Term && (a.Readable() || alone && !a.Hollow):
+	case ruling && uint64(term) > a.Term && (a.Readable() || alone && a.MayTakeOver()):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
 		s.tick()

@@ -32,6 +32,12 @@ func (a *Account) Readable() bool { return a.Phase == Phase_PHASE_SOUND && !a.Wa
 // brought it the takeover, since until then its records say that it still owns tenants.
 func (a *Account) Writable() bool { return a.Readable() && !a.Halted && !a.CatchingUp() }
 
+// MayTakeOver reports whether its records will do for its region's takeover. They will not once a
+// re-seed has begun: the ruler may have filed their last writes, and replayed them.
+func (a *Account) MayTakeOver() bool {
+	return !a.Hollow && (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_SURRENDERED)
+}
+
 // CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself.
 func (a *Account) CatchingUp() bool { return Term(a.Term).Ruler() != a.Region && !a.heardThisTerm() }
 

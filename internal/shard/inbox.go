@@ -23,6 +23,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
 	var filed filing
+	wasOpen := a.CutOpen()
 	for _, raw := range b.Entries {
 		e := &shardpb.Entry{}
 		if fault := c.misfit(b, raw, e); fault != nil {
@@ -37,6 +38,9 @@ func (c *change) receive(b *shardpb.Batch) Result {
 		}
 	}
 	c.settle(&filed)
+	if wasOpen && !a.CutOpen() {
+		c.settleEarlierTerms()
+	}
 	return Result{}
 }
 

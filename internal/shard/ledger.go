@@ -83,11 +83,37 @@ type filing struct {
 func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
 	name := c.file(c.account.Inbox.Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
-	if name != nil && c.tenants.authority(e.Tenant).owner == c.here {
-		if r := c.findReceipt(c.state, e.Tenant, e.IdempotencyKey); r != nil && r.Fingerprint == fingerprint(e.Ops) {
+	if name != nil {
+		c.noteIfRetried(f, name, e)
+	}
+}
+
+func (c *change) noteIfRetried(f *filing, name []byte, write *shardpb.Entry) {
+	if c.tenants.authority(write.Tenant).owner == c.here {
+		if r := c.findReceipt(c.state, write.Tenant, write.IdempotencyKey); r != nil && r.Fingerprint == fingerprint(write.Ops) {
 			f.retried = append(f.retried, &shardpb.Resolution{Item: name, State: superseded})
 		}
 	}
+}
+
+// settleEarlierTerms matches older items with their retries, once the deposed region has rejoined.
+// It was the owner's task, and this takeover may have cut it short.
+func (c *change) settleEarlierTerms() {
+	a := c.account
+	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
+	if c.state.StrandedOpen == 0 || !slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
+		return
+	}
+	var f filing
+	start, end := c.table(tableLedger)
+	c.scan(start, end, func(key, value []byte) bool {
+		var item shardpb.Item
+		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < a.Term {
+			c.noteIfRetried(&f, bytes.Clone(c.rest(key)), item.Write)
+		}
+		return c.err == nil
+	})
+	c.settle(&f)
 }
 
 // settle closes the items whose clients have already retried them here, and raises each tenant past

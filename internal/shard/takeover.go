@@ -62,7 +62,7 @@ func (c *change) meet(m *shardpb.Meet) {
 
 // takeOverRegion is this shard's part of the directory's decision.
 func (c *change) takeOverRegion(t *shardpb.Takeover) {
-	if a := c.account; t.Term > a.Term && !a.Hollow && a.Phase != ownership.Phase_PHASE_UNDOING {
+	if a := c.account; t.Term > a.Term && a.MayTakeOver() {
 		c.takeOver(ownership.Term(t.Term), t.Reason)
 	}
 }
