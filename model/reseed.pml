@@ -22,8 +22,7 @@ mtype:rule = {
 	undo_floor,        // or if it can no longer undo back to the cut
 	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
 	salvage_first,     // it hands over what it holds past the cut before it is wiped
-	log_salvage,       // which leaves an entry in the ruler's log
-	keep_salvage       // that no rejoin may undo
+	log_salvage        // which leaves an entry in the ruler's log
 }
 mtype:rule = { unborn_owner, take_unborn, batch_term, fence, inbox_waits, newest_first, undo_handovers, sound_takeover, raise }
 
@@ -54,7 +53,7 @@ mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver 
 	twin.surrenderedTo == me.term -> mustTakeOver : carryOn)))
 #define MeetRuler ( \
 	twin.term > me.term && Intact && !me.hollow && Needs(compare_ruler, Extends(twin.outbox, me.inbox)) && \
-	Needs(undo_floor, twin.cut >= me.undoFloor) && Needs(keep_salvage, twin.cut >= me.salvagedAt) -> mustRejoin : ( \
+	Needs(undo_floor, twin.cut >= me.undoFloor) && twin.cut >= me.salvagedAt -> mustRejoin : ( \
 	twin.term == me.term && (Reseeding(me) || Intact && me.cut == twin.cut) -> Confirm : reseed))
 #define Meet ( \
 	twin.phase == surrendered -> MeetSurrender : ( \

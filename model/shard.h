@@ -139,7 +139,7 @@ inline clients() {
 		printf("%d moves the tenant away, to epoch %d\n", _pid, me.epoch)
 	}
 	:: d_step {
-		!calm && takeovers < TAKEOVERS && !me.waiting && !me.hollow && Needs(sound_takeover, me.phase != undoing) ->
+		!calm && takeovers < TAKEOVERS && !me.hollow && me.phase != salvaging && Needs(sound_takeover, me.phase != undoing) ->
 		takeovers++; takeOver(TermOf(Number(me.term) + 1, _pid));
 		printf("%d takes over in term %d, with the cut at %d\n", _pid, Number(me.term), me.cut)
 	}

@@ -237,7 +237,11 @@ func (f *fault) badNetwork() {
 func (f *fault) site() machine.Site { return machine.Site(f.region) }
 
 func (f *fault) cut() {
-	f.note(history.Cut, "")
+	kind := history.Cut
+	if f.network.quiet > f.world.Now() {
+		kind = "leaky_cut" // what an earlier fault held back arrives in the middle of it
+	}
+	f.note(kind, "")
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 }
 

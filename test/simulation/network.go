@@ -12,6 +12,8 @@ import (
 type network struct {
 	world       *sim.World
 	impairments []impairment
+	// quiet is when the last message that was delayed arrives.
+	quiet time.Duration
 }
 
 // impairment is what happens to messages on some routes, until a time.
@@ -63,6 +65,7 @@ func (n *network) delay(from, to machine.Peer) (d time.Duration) {
 			d = max(d, i.until-n.world.Now())
 		}
 	}
+	n.quiet = max(n.quiet, n.world.Now()+d)
 	return d
 }
 

@@ -78,14 +78,13 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 		result.Trace, result.Err = r.trace.sum, errors.Join(r.errs...)
 	}()
 
-	for _, part := range []func(){r.form, r.suffer, r.recover, r.observe} {
+	for _, part := range []func(){r.form, r.suffer, r.recover, r.checkCopies, r.observe} {
 		if part(); len(r.errs) > 0 {
 			return result
 		}
 	}
 	r.excuseAbandonedLogs()
 	r.checkFences()
-	r.checkCopies()
 	result.Report = history.Check(r.history)
 	r.errs = append(r.errs, result.Report.Err())
 	return result
