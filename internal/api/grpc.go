@@ -66,10 +66,9 @@ func (s *Server) service() *grpc.ServiceDesc {
 type tokenKey struct{}
 
 // screen turns a stranger away on seeing the headers, before a byte of the message is kept.
-// Reflection, like the OpenAPI document, needs no token.
 func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
-		return ctx, nil
+		return s.tolerate(ctx)
 	}
 	token, refusal := auth.Bearer(strings.Join(call.Header.Get("authorization"), ","))
 	if refusal == nil {
@@ -80,6 +79,21 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 		return nil, statusOf(refusal)
 	}
 	return context.WithValue(ctx, tokenKey{}, token), nil
+}
+
+// tolerate lets in a call that needs no token: reflection, like the OpenAPI document, is public.
+// Each could hold a whole message's worth of memory, so they are few and short.
+func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
+	if s.tokenless.Add(1) > limits.TokenlessCalls {
+		s.tokenless.Add(-1)
+		return nil, statusOf(errOverloaded())
+	}
+	ctx, cancel := context.WithTimeout(ctx, limits.TransferTime)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		s.tokenless.Add(-1)
+	})
+	return ctx, nil
 }
 
 // caller returns the credential of a call that passed the screen, as it is now.

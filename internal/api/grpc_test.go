@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"testing"
@@ -52,6 +53,27 @@ func TestReflectionDescribesTheService(t *testing.T) {
 	}
 	if answer := must(stream.Recv()); len(answer.GetFileDescriptorResponse().GetFileDescriptorProto()) == 0 {
 		t.Errorf("got %v", answer)
+	}
+}
+
+func TestStrangersGetOnlyAFewStreamsAtOnce(t *testing.T) {
+	s, _ := start(t, &script{})
+	reflection := reflectionpb.NewServerReflectionClient(dial(t, s))
+	ask := func(ctx context.Context) error {
+		stream := must(reflection.ServerReflectionInfo(ctx))
+		_ = stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}})
+		_, err := stream.Recv()
+		return err
+	}
+	ctx, leave := context.WithCancel(t.Context())
+	for range limits.TokenlessCalls {
+		must(0, ask(ctx))
+	}
+	if err := ask(ctx); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("one stream too many gave %v", err)
+	}
+	for leave(); ask(t.Context()) != nil; {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -54,11 +54,12 @@ type Config struct {
 
 // Server serves one node's clients.
 type Server struct {
-	config  Config
-	keyring *auth.Keyring
-	gates   gates
-	meter   *meter
-	unsent  atomic.Int64 // bytes of answers that clients have yet to take
+	config    Config
+	keyring   *auth.Keyring
+	gates     gates
+	meter     *meter
+	unsent    atomic.Int64 // bytes of answers that clients have yet to take
+	tokenless atomic.Int64 // open gRPC calls that needed no token
 
 	http    *http.Server
 	grpc    *grpc.Server
