@@ -8,6 +8,13 @@
 // committed. A leader sends entries while it syncs them; acknowledgements and votes, its own
 // included, wait for the sync (sync.go).
 //
+// # The disk
+//
+// All groups append to one log of our own (logstore.go), and that is all that a write waits for. The
+// store, Pebble, keeps no log: after a crash a state machine loads an older state and applies again.
+// Segments of the log are given up once the store has flushed (retire.go). Snapshots are streamed
+// into tables that replace a copy in one step. A damaged copy is erased, and sent again (erase.go).
+//
 // # Time
 //
 // Raft's own timers never run. Each pair of nodes that shares a group exchanges pulses (peer.go),
@@ -27,7 +34,9 @@
 //   - Sound, once it has applied up to its floor. Only now does it answer clients.
 //
 // If some other voter was not sound either, two may have forgotten the same entry. The copy is
-// then in doubt: it forces a new term, whose leader commits a Restart before anything else.
+// then in doubt: it forces a new term, whose leader commits a Restart before anything else. A
+// disk that turns up later with the forgotten entries is erased (lineage.go), as is one that the
+// group went on without, on an operator's word (era.go).
 //
 // # Invariants
 //

@@ -131,9 +131,13 @@ func (g *Group) install(in *incoming) {
 	g.installing, g.incoming = true, nil
 	g.publish()
 	h.offLoop(in.tables.ingest, func(err error) {
-		h.must(err, "installing a snapshot")
 		h.receiving--
-		g.installing, g.applied = false, in.offer.Applied
+		g.installing = false
+		if !g.survives(err, "installing a snapshot") {
+			h.discard(in.tables)
+			return
+		}
+		g.applied = in.offer.Applied
 		at := position{g.applied.Term, g.applied.Index}
 		g.log.adoptTerm(in.offer.Term)
 		g.log.restartAt(at)

@@ -30,7 +30,8 @@ const DirectoryGroup GroupID = 0xfffe
 // StateMachine is what a group replicates.
 type StateMachine interface {
 	// Load reads the state from the store: when the copy opens, and after a snapshot replaced it.
-	// The copy is not Ready from before its keys are touched until after Load.
+	// The copy is not Ready from before its keys are touched until after Load. After a crash the
+	// state may be an older one; the entries since are applied again before the copy is Ready.
 	Load() error
 	// Apply executes committed entries into an indexed batch, the same way on every copy. The loop
 	// waits meanwhile, but other groups may be applying in parallel: touch nothing shared.
@@ -43,14 +44,16 @@ type StateMachine interface {
 	Close()
 }
 
-// Entry is a committed entry: a proposal's data, or else a Restart.
+// Entry is a committed entry: a proposal's data, or else a Restart. Data is part of a larger buffer,
+// so copy what is to be kept for long.
 type Entry struct {
 	Data    []byte
 	Restart *Restart
 }
 
-// Restart is the first entry of a group that formed from nothing, or that found a leader only by
-// comparing logs. Either way it may have forgotten entries, and no copy is Ready before applying this.
+// Restart is a new leader's first entry in a group that formed from nothing, or in which more than
+// one voter restarted at a time. Either way it may have forgotten entries, and none of the copies
+// that restarted is Ready before applying this.
 type Restart struct {
 	// Nonce is random and not zero.
 	Nonce uint64
