@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -42,7 +43,7 @@ func plainHTTP(ctx context.Context, at site, c bench.Config) (lines string, err 
 		var requests, micros, p99, failed float64
 		_, result, _ := bytes.Cut(output, []byte("RESULT"))
 		if _, unread := fmt.Sscan(string(result), &requests, &micros, &p99, &failed); err != nil || unread != nil {
-			return "", fmt.Errorf("wrk failed (%v):\n%s", err, output)
+			return "", fmt.Errorf("wrk: %w\n%s", errors.Join(err, unread), output)
 		}
 		lines += fmt.Sprintf("  %s: %.0f a second, p99 %.1f ms, %.0f us of server CPU each, %.0f failed\n",
 			method, 1e6*requests/micros, p99/1000, 1e6*(after-before)/requests, failed)

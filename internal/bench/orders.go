@@ -122,7 +122,7 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 		sleep(ctx, operationGap)
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}}})
 		if err != nil {
-			return fmt.Errorf("operation %s: %v", operation.Id, err) // not a refusal of the order
+			return fmt.Errorf("operation %s: %s", operation.Id, err.Error()) // unwrapped, it would pass for a refusal of the order
 		}
 		operation = response.GetOperation()
 	}
