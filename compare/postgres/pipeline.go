@@ -15,7 +15,6 @@ import (
 const (
 	// sendGap is the least time between two batches on a connection, as in Homeport's client.
 	sendGap     = time.Millisecond
-	mostQueued  = 4096
 	mostInBatch = 512
 )
 

@@ -20,6 +20,9 @@ import (
 const (
 	writers = 16
 	readers = 4
+	// Beyond these, each refuses as overloaded.
+	writesQueued = 1024
+	readsQueued  = 8192
 )
 
 // Target answers the benchmark's requests from a new cluster. Tokens and ETags are sequence numbers.
@@ -46,9 +49,9 @@ func (c *Cluster) Connect(ctx context.Context, grouped bool) (*Target, error) {
 			if err != nil {
 				return nil, err
 			}
-			p := &pipeline{
-				conn: conn, queue: make(chan statement, mostQueued), prepared: map[string]*pgconn.StatementDescription{},
-				grouped: grouped || i >= writers,
+			p := &pipeline{conn: conn, prepared: map[string]*pgconn.StatementDescription{}, queue: make(chan statement, readsQueued), grouped: true}
+			if i < writers {
+				p.queue, p.grouped = make(chan statement, writesQueued), grouped
 			}
 			all = append(all, p)
 			go p.serve(ctx)

@@ -29,8 +29,10 @@ const (
 )
 
 const (
-	// pacerRate is the most that one goroutine is asked to send in a second.
+	// pacerRate is the most reads that one goroutine is asked to send in a second, which takes a
+	// quarter of a core. A write is as much work as writeCost reads.
 	pacerRate = 100_000
+	writeCost = 3
 	// shortestNap gathers a busy pacer's arrivals. It adds half of itself to the mean latency.
 	shortestNap = 150 * time.Microsecond
 	longestNap  = 20 * time.Millisecond
@@ -89,7 +91,10 @@ func spread(rate float64, weights []float64) []float64 {
 // offer sends a phase's operations. It returns when the last is sent, not when it is answered.
 func (r *run) offer(ctx context.Context, p *plan) {
 	var pacers sync.WaitGroup
-	n := int(math.Ceil(p.rate / pacerRate))
+	n := 0
+	if p.rate > 0 {
+		n = int(math.Ceil(p.rate * (p.ReadsPerS + writeCost*p.WritesPerS) / (p.ReadsPerS + p.WritesPerS) / pacerRate))
+	}
 	for i := range n {
 		stream := uint64(r.Part)<<40 | uint64(p.index)<<20 | uint64(i)
 		pacer := &pacer{

@@ -39,6 +39,9 @@ type sending struct {
 	sentFar bool
 }
 
+// bulkyBytes of documents take long enough to make that they would hold up a pacer's next arrivals.
+const bulkyBytes = 16 << 10
+
 func (p *pacer) startWrite(op operation, k kind) {
 	w, t := p.newWrite(op.tenant), op.tenant
 	t.mu.Lock()
@@ -55,8 +58,17 @@ func (p *pacer) startWrite(op operation, k kind) {
 	}
 	t.begin(w)
 	t.mu.Unlock()
-	p.compose(t, w, "", p.content)
-	w.launch(op)
+	if len(w.Keys)*p.Workload.ValueBytes.Median < bulkyBytes {
+		p.compose(t, w, "", p.content)
+		w.launch(op)
+		return
+	}
+	p.unanswered.Add(1)
+	go func(seed uint64) {
+		defer p.unanswered.Add(-1)
+		p.compose(t, w, "", rand.New(rand.NewPCG(seed, 0)))
+		w.launch(op)
+	}(p.content.Uint64())
 }
 
 func (p *pacer) newWrite(t *tenant) *write {

@@ -3,6 +3,7 @@ package results
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/bench/workload"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -16,18 +17,26 @@ const (
 // expected reports whether the promises call for these refusals in the second that starts at the
 // given time. Only a fault that was asked for excuses any: a cluster that cuts itself off has missed.
 func (r *Raw) expected(refusals Refusals, at float64) bool {
-	if !r.ExternalFaults && !slices.ContainsFunc(r.Events, func(e Event) bool { return e.Separates() && e.AtS < at+1+noticeSeconds }) {
+	separated, deposable := r.ExternalFaults, r.ExternalFaults
+	for _, e := range r.Events {
+		if e.Separates() && e.AtS < at+1+noticeSeconds {
+			separated, deposable = true, deposable || e.Do != workload.Cut
+		}
+	}
+	if !separated {
 		return false
 	}
 	around := r.statusesBetween(at-recoverSeconds, at+1+noticeSeconds)
-	writing := refusals.Series == Write || refusals.Series == FarWrite
+	// A cut alone must stop no region from writing its own tenants.
+	excusable := refusals.Series == FarWrite && refusals.Code != pb.Code_CODE_FENCED.Name() ||
+		deposable && (refusals.Series == Write || refusals.Series == FarWrite)
 	switch refusals.Code {
 	case pb.Code_CODE_OWNER_UNREACHABLE.Name(), pb.Code_CODE_FENCED.Name():
-		return writing && (r.separatedByEvent(at) || parted(around)) && !takenOver(r.statusesBetween(at-recoverSeconds, at))
+		return excusable && (r.separatedByEvent(at) || parted(around)) && !takenOver(r.statusesBetween(at-recoverSeconds, at))
 	case pb.Code_CODE_NOT_CAUGHT_UP.Name():
 		return refusals.Series == FarTokenRead && (r.separatedByEvent(at) || slices.ContainsFunc(around, Status.behind))
 	case pb.Code_CODE_STRANDED.Name():
-		return true // the audit makes sure that the token's write was stranded
+		return deposable // and the audit makes sure that the token's write was stranded
 	}
 	return false
 }

@@ -80,6 +80,7 @@ func TestOnlyAFaultExcusesARefusal(t *testing.T) {
 		{farWrite, 2, false}, {farWrite, 10, true}, {farWrite, 29, true}, {farWrite, 35, false},
 		{farRead, 35, true}, {farRead, 45, false},
 		{Refusals{Series: TokenRead, Code: "not_caught_up"}, 20, false},
+		{Refusals{Series: Write, Code: "fenced"}, 20, false},
 		{Refusals{Series: Write, Code: "unavailable"}, 20, false},
 		{Refusals{Series: FarWrite, Code: "overloaded"}, 20, false},
 	} {
