@@ -46,8 +46,9 @@ func (s *Service) logAudit(r *pb.AuditRecord) {
 
 // listAudit returns a page of the trail, newest first. A cursor is the number of the last record given.
 func (s *state) listAudit(r *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
-	before, err := uint64(math.MaxUint64), error(nil)
+	before := uint64(math.MaxUint64)
 	if r.Cursor != "" {
+		var err error
 		if before, err = strconv.ParseUint(r.Cursor, 10, 64); err != nil {
 			return nil, pb.Errorf(pb.Code_CODE_INVALID, "the cursor is not one that the audit trail gave")
 		}
