@@ -41,7 +41,14 @@ tenants nothing. It costs an *ordered* takeover of a live region 5.25 s.
 `homeport bench --cluster D/cluster.json --workload workloads/storm.json`, on `homeport local up` with three nodes a region, on one
 shared and busy 32-core machine:
 
-RESULTS
+| Three runs, no wrong answer in any | 1 | 2 | 3 |
+|---|---|---|---|
+| East killed, until all its 20,000 tenants are writable in West | 6.3 s | 6.5 s | 6.7 s |
+| Failback of 20,000 tenants | 0.6 s | 1.0 s | 0.5 s |
+| A watched tenant's pause, p99 | 537 ms | 799 ms | 403 ms |
+
+The pause meets the 2 s that it must, and misses the aim of 250 ms. Every shard moves its tenants at once, in one entry. We have not
+measured how much of the pause is that entry, and how much is the client backing off before it retries.
 
 ## The link's state is each node's own
 
