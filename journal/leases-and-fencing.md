@@ -38,9 +38,9 @@ We broke 14 rules, one at a time, and ran `go test ./internal/lease ./internal/w
 | A new witness acts before both have registered it; replaces any life it meets | **0**; 1 |
 | The witness believes a late message from before a restart | 1 |
 
-The two zeros were real gaps: when both grantors are granting, either one's record covers for the other's. Each now has a
-test that fails. 2,000 runs of random faults pass (`-storm-seeds 1000`), but random faults were poor at finding these
-plants; stories written for one rule did most of it.
+The two zeros were real gaps in the tests: in each, another rule happened to cover for the broken one. Each now has a test
+that fails. 2,000 runs of random faults pass (`-storm-seeds 1000`), but the few seeds that run by default missed several of these
+plants; stories written for one rule caught those.
 
 One test was wrong. The random operator left a `confirm_down` waiting at a frozen node, where it took effect nine seconds later,
 after the other region was back. That is a false word, not a fault of the system, and the operator now keeps the word true
