@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard"
 	"tidewell.dev/homeport/internal/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const seedPatience = 10 * time.Second
@@ -30,7 +31,7 @@ func (s *stream) reseed() {
 	}
 	if !s.reseeding && s.needsSeed() {
 		s.reseeding = true
-		s.salvage(s.shard.Account().Term, s.shard.State().Common+1)
+		s.salvage(s.shard.Account().Term, s.mirror.region, s.shard.State().Common+1)
 	}
 }
 
@@ -38,20 +39,27 @@ func (s *stream) needsSeed() bool {
 	return !s.ended && s.shard.Account().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
 }
 
-// salvage hands the outbox over from an offset on, and then asks for the snapshot.
-func (s *stream) salvage(term, first uint64) {
-	if first > s.shard.Account().Outbox.End {
-		s.pull(term, 0)
+// salvage hands the outbox over from an offset on, then what the ruler has forgotten of its own log,
+// and then asks for the snapshot.
+func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
+	if first > s.shard.Account().Log(origin).End {
+		if origin == s.mirror.region {
+			s.salvage(term, origin.Other(), s.shard.State().InboxCommon+1)
+		} else {
+			s.pull(term, 0)
+		}
 		return
 	}
 	var salvage *shardpb.Salvage
 	var ok bool
-	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(first) }, func() {
+	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first) }, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
 			return
 		}
-		s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) { s.salvage(term, first+uint64(len(salvage.Entries))) })
+		s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
+			s.salvage(term, origin, first+uint64(len(salvage.Entries)))
+		})
 	})
 }
 

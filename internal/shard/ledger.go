@@ -53,6 +53,8 @@ func itemPosition(item *shardpb.Item) ownership.Position {
 func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) (name []byte) {
 	c.restated = true
 	switch e.Kind {
+	case shardpb.Kind_KIND_REJOIN:
+		c.recordLoss(e) // what was lost stays lost, whatever became of the entry that says so
 	case shardpb.Kind_KIND_CREATION:
 		in.Creations++
 	case shardpb.Kind_KIND_MOVE:
@@ -79,9 +81,9 @@ type filing struct {
 	rivals  []*shardpb.Handover
 }
 
-// fileReceived files an entry that the other region wrote and a takeover stranded.
+// fileReceived files an entry that came from the other region and that a takeover stranded.
 func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
-	name := c.file(c.account.Inbox.Strand(p.Incarnation, p.Offset, by), p, e)
+	name := c.file(c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if name != nil {
 		c.noteIfRetried(f, name, e)

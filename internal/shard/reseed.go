@@ -20,25 +20,29 @@ const pieceBytes = 256 << 10
 
 func (c *change) beginReseed(ruler *ownership.Account) {
 	a := c.account
-	common := a.Outbox.Common(ruler.Inbox)
+	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
+	if inboxCommon < a.Inbox.Trimmed {
+		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
+	}
 	forgot := a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed
 	if forgot && c.state.NextPiece == 0 { // unless it is an earlier snapshot that wiped it
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
 	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
-	c.state.Common = max(common, a.Outbox.Trimmed)
+	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
 }
 
-// ReadSalvage returns entries of the outbox from an offset on, as the ruler needs them. It blocks,
+// ReadSalvage returns entries of a log from an offset on, as the ruler needs them. It blocks,
 // and is safe from any goroutine.
-func (s *Shard) ReadSalvage(first uint64) (*shardpb.Salvage, bool) {
-	salvage := &shardpb.Salvage{First: first}
+func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, bool) {
+	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		salvage.Term, salvage.Follows = r.view.Term, r.view.Outbox.SpanAt(first-1).Incarnation
-		for i, raw := range r.entries(s.region, first, r.view.Outbox.End, undoStepEntries, pieceBytes) {
-			e, p := &shardpb.Entry{}, r.view.Position(s.region, first+uint64(i))
+		log := r.view.Log(origin)
+		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
+		for i, raw := range r.entries(origin, first, log.End, undoStepEntries, pieceBytes) {
+			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
-			if undo := (&shardpb.Undo{}); e.Undo == nil && r.load(r.undo(p.Offset), undo) {
+			if undo := (&shardpb.Undo{}); e.Undo == nil && origin == s.region && r.load(r.undo(p.Offset), undo) {
 				e.Undo = undo
 			}
 			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
@@ -52,15 +56,15 @@ func (s *Shard) ReadSalvage(first uint64) (*shardpb.Salvage, bool) {
 // salvage files the deposed shard's entries, each once however often it is sent.
 func (c *change) salvage(s *shardpb.Salvage) Result {
 	a := c.account
-	if s.Term != a.Term || !a.CutOpen() || !a.Writable() {
+	if s.Term != a.Term || !a.CutOpen() || !a.Writable() || !s.Origin.Valid() {
 		return refusedBatch("no re-seed is under way in that term")
 	}
 	var filed filing
-	follows, news := s.Follows, false
+	log, follows, news := a.Log(s.Origin), s.Follows, false
 	for i, e := range s.Entries {
-		p := ownership.Position{Origin: c.here.Other(), Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
-		if a.Inbox.StrandingOf(p.Incarnation, p.Offset) == nil && !a.Inbox.Has(p.Incarnation, p.Offset) {
-			if p.Offset == a.Inbox.End+1 && follows == a.Inbox.Head().Incarnation && e.Term < a.Term {
+		p := ownership.Position{Origin: s.Origin, Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
+		if log.StrandingOf(p.Incarnation, p.Offset) == nil && !log.Has(p.Incarnation, p.Offset) {
+			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation && e.Term < a.Term {
 				c.keepSalvaged(e.CloneVT())
 			}
 			c.fileReceived(&filed, p, ownership.Term(a.Term), e)
@@ -150,7 +154,7 @@ func (c *change) seed(s *shardpb.Seed) Result {
 		c.deleteRange(c.keys, past(c.keys))
 		a.Phase, a.Hollow, a.Outbox, a.Inbox = ownership.Phase_PHASE_SEEDING, true, &ownership.Log{}, &ownership.Log{}
 		a.UndoFloor, a.SalvagedAt = 0, 0
-		state.Snapshot, state.Common, state.StrandedOpen = s.Snapshot, 0, 0
+		state.Snapshot, state.Common, state.InboxCommon, state.StrandedOpen = s.Snapshot, 0, 0, 0
 		c.reloadTenants()
 	}
 	state.NextPiece = s.Piece + 1

@@ -918,7 +918,9 @@ type Salvage struct {
 	// Each with its incarnation, its term and, if it survives, its undo.
 	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The incarnation of the entry before the first.
-	Follows       uint64 `protobuf:"fixed64,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows uint64 `protobuf:"fixed64,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Whose log they are of: its own, or that of a ruler that came back from old disks.
+	Origin        homeportv1.Region `protobuf:"varint,5,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Salvage) GetFollows() uint64 {
 		return x.Follows
 	}
 	return 0
+}
+
+func (x *Salvage) GetOrigin() homeportv1.Region {
+	if x != nil {
+		return x.Origin
+	}
+	return homeportv1.Region(0)
 }
 
 // Seed is a piece of the ruler's snapshot.
@@ -1682,11 +1691,12 @@ type State struct {
 	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
 	// As of the last tick, for the next leader to start from.
 	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// While it is re-seeded: where its outbox parts from the ruler's copy, what it is known to have lost, and the next piece.
-	Common    uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
-	Loss      *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
-	Snapshot  uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	NextPiece uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
+	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
+	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
+	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
+	Loss        *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
+	Snapshot    uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	NextPiece   uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes     uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1796,6 +1806,13 @@ func (x *State) GetLagMs() uint64 {
 func (x *State) GetCommon() uint64 {
 	if x != nil {
 		return x.Common
+	}
+	return 0
+}
+
+func (x *State) GetInboxCommon() uint64 {
+	if x != nil {
+		return x.InboxCommon
 	}
 	return 0
 }
@@ -2086,12 +2103,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\n" +
 	"\n" +
-	"\bUndoStep\"~\n" +
+	"\bUndoStep\"\xab\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.homeport.shard.EntryR\aentries\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\x06R\afollows\"\xa5\x01\n" +
+	"\afollows\x18\x04 \x01(\x06R\afollows\x12+\n" +
+	"\x06origin\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -2152,7 +2170,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xd3\x04\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xf6\x04\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2167,7 +2185,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x15\n" +
 	"\x06lag_ms\x18\n" +
 	" \x01(\x04R\x05lagMs\x12\x16\n" +
-	"\x06common\x18\v \x01(\x04R\x06common\x12+\n" +
+	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
+	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
 	"\bsnapshot\x18\r \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -2268,34 +2287,35 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	25, // 15: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
 	27, // 16: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
 	13, // 17: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	20, // 18: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 19: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	28, // 20: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	14, // 21: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	15, // 22: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	16, // 23: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	29, // 24: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	25, // 25: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	25, // 26: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	25, // 27: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	25, // 28: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	25, // 29: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	30, // 30: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	13, // 31: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	25, // 32: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	30, // 33: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	25, // 34: homeport.shard.Receipt.origin:type_name -> homeport.v1.Region
-	27, // 35: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	21, // 36: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	22, // 37: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	23, // 38: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	29, // 39: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	29, // 40: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 18: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	20, // 19: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 20: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	28, // 21: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	14, // 22: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	15, // 23: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	16, // 24: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	29, // 25: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	25, // 26: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	25, // 27: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	25, // 28: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	25, // 29: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	25, // 30: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	30, // 31: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	13, // 32: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	25, // 33: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	30, // 34: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	25, // 35: homeport.shard.Receipt.origin:type_name -> homeport.v1.Region
+	27, // 36: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	21, // 37: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	22, // 38: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	23, // 39: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	29, // 40: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	29, // 41: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }

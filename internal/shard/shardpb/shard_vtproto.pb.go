@@ -366,6 +366,7 @@ func (m *Salvage) CloneVT() *Salvage {
 	r.Term = m.Term
 	r.First = m.First
 	r.Follows = m.Follows
+	r.Origin = m.Origin
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -635,6 +636,7 @@ func (m *State) CloneVT() *State {
 	r.GenerationBeganMs = m.GenerationBeganMs
 	r.LagMs = m.LagMs
 	r.Common = m.Common
+	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
 	r.NextPiece = m.NextPiece
 	r.OwedBytes = m.OwedBytes
@@ -1623,6 +1625,11 @@ func (m *Salvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Follows != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Follows))
@@ -2280,6 +2287,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxCommon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxCommon))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.OwedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedBytes))
@@ -3003,6 +3017,9 @@ func (m *Salvage) SizeVT() (n int) {
 	if m.Follows != 0 {
 		n += 9
 	}
+	if m.Origin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3346,6 +3363,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.OwedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwedBytes))
+	}
+	if m.InboxCommon != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InboxCommon))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5203,6 +5223,25 @@ func (m *Salvage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Follows = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7182,6 +7221,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxCommon", wireType)
+			}
+			m.InboxCommon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxCommon |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9404,6 +9462,25 @@ func (m *Salvage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Follows = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11404,6 +11481,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxCommon", wireType)
+			}
+			m.InboxCommon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxCommon |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
