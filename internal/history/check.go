@@ -147,3 +147,14 @@ func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
 		return f.Kind == LostDisks && f.Target == region.Name() && f.overlaps(at, forever)
 	})
 }
+
+// copyGivenUp reports whether what a region held at that time may not have survived: it lost its
+// disks, or the other did, and a false word then let those old disks take over.
+func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
+	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && c.during(FalseWord, at, forever) != nil
+}
+
+// rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.
+func (c *checker) rivalMayFollow(at time.Duration) bool {
+	return c.during(FalseWord, at, forever) != nil || c.during(Rivals, at, forever) != nil
+}

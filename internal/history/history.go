@@ -63,6 +63,9 @@ const (
 	// FalseWord says that an operator confirmed a live region down, or vouched for a deposed one,
 	// and that the regions had heard each other again by End. P2 is not promised in between.
 	FalseWord = "false_word"
+	// Rivals says that an operator had a region take over before it had rejoined the other's takeover.
+	// What that one called stranded may then survive after all.
+	Rivals = "rivals"
 )
 
 // overlaps reports whether the fault was in force at any time from start to end.

@@ -63,7 +63,7 @@ func (t *tenant) refusalSteps() []step {
 	for _, call := range t.calls {
 		commit := call.Request.GetCommit()
 		if commit == nil || call.Code() != pb.Code_CODE_PRECONDITION_FAILED ||
-			t.disksLostSince(call.Start) || t.during(FalseWord, call.Start, call.End) != nil {
+			t.disksLostSince(call.Start) || t.rivalMayFollow(call.Start) {
 			continue
 		}
 		onBranch := slices.ContainsFunc(t.lines[1:], func(l *line) bool {

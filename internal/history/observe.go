@@ -66,7 +66,7 @@ func (h *History) Observe(ask Ask) error {
 		o.logs()
 		o.ledger()
 		o.do(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
-		o.tokens(h.Calls)
+		o.tokens(h)
 		o.do(digestRequest())
 		if o.err != nil {
 			return o.err
@@ -159,10 +159,14 @@ func (o *observer) log(origin pb.Region, shard uint32) {
 
 // tokens presents the token of every acknowledged write that the logs do not show as surviving, or
 // that shares its slot with another, and of each tenant's last.
-func (o *observer) tokens(calls []*Call) {
+func (o *observer) tokens(h *History) {
+	answers := []pb.Code{pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_STRANDED, pb.Code_CODE_LOST}
+	if slices.ContainsFunc(h.Faults, func(f *Fault) bool { return f.Kind == LostDisks }) {
+		answers = append(answers, pb.Code_CODE_NOT_CAUGHT_UP) // see disowned
+	}
 	probes, last := map[string]*Call{}, map[string]*Call{}
 	first := map[slot]*Call{}
-	for _, call := range calls {
+	for _, call := range h.Calls {
 		if ack := call.Response.GetCommit(); ack != nil {
 			last[call.Tenant()] = call
 			at := slot{call.Tenant(), ack.Epoch, ack.Seq}
@@ -182,7 +186,6 @@ func (o *observer) tokens(calls []*Call) {
 	for _, token := range slices.Sorted(maps.Keys(probes)) {
 		commit := probes[token].Request.GetCommit()
 		request := &pb.GetRequest{Tenant: commit.Tenant, Key: commit.Ops[0].Key, After: token}
-		o.do(&pb.Request{Body: &pb.Request_Get{Get: request}},
-			pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_STRANDED, pb.Code_CODE_LOST)
+		o.do(&pb.Request{Body: &pb.Request_Get{Get: request}}, answers...)
 	}
 }

@@ -68,7 +68,7 @@ func (r *reader) checkRefused(call *Call) {
 	switch call.Code() {
 	case pb.Code_CODE_STRANDED:
 		// A takeover that later lost to a rival, or whose region lost its disks, said so in good faith.
-		truthful = w.fate != survived || r.during(FalseWord, call.Start, forever) != nil || r.disksLostIn(call.Region, call.Start)
+		truthful = w.fate != survived || r.disksLostIn(call.Region, call.Start) || r.rivalMayFollow(call.Start)
 		truthful = truthful && !(call.Final && w.fate == lost)
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil
@@ -141,7 +141,7 @@ func (r *reader) mayShowLostWrites(call *Call) bool {
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write
 // that reached the other region is before every cut, unless that region then lost it.
 func (r *reader) linesSeenBy(call *Call) []*line {
-	if len(r.lines) == 1 || r.disksLostIn(call.Region, call.Start) {
+	if len(r.lines) == 1 || r.copyGivenUp(call.Region, call.Start) {
 		return r.lines
 	}
 	return slices.DeleteFunc(slices.Clone(r.lines), func(l *line) bool {
