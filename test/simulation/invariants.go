@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -49,7 +52,7 @@ func (r *run) watch() {
 // excused reports whether one writer is not promised at that time, because an operator's word was
 // false or a region has forgotten what it decided.
 func (r *run) excused(at time.Duration) bool {
-	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Start <= at })
+	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Kind != history.Rivals && f.Start <= at })
 }
 
 // checkFences checks that no stranded write was acknowledged once its takeover was ripe. An answer
@@ -84,24 +87,38 @@ func (r *run) excuseAbandonedLogs() {
 	}
 }
 
-// checkCopies checks that every copy of every shard holds the same. A node answers from its own copy if it has one.
+// checkCopies checks that all copies come to hold the same records and logs. A node answers these
+// reads from its own copy, if it has one.
 func (r *run) checkCopies() {
+	tenants, err := r.clients.tenants(pb.East)
+	if err != nil {
+		r.failf("listing the tenants: %w", err)
+	}
+	var reads []*pb.Request
+	for _, tenant := range tenants {
+		reads = append(reads, &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: tenant.Name}}})
+	}
 	for shard := range uint32(r.shards) {
-		request := &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Shard: &shard}}}
-		var first *history.Call
-		for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
-			r.await("the agreement of all copies", func() error {
-				call := r.clients.askNode(p, request)
-				if first == nil && call.OK() {
-					first = call
-				}
-				if !call.OK() || call.Response.GetDigest().GetDigest() != first.Response.GetDigest().GetDigest() {
-					return fmt.Errorf("%v, but %v", first, call)
-				}
-				return nil
-			})
+		for _, origin := range regions {
+			log := &pb.ReadLogRequest{Origin: origin, Shard: shard, Limit: limits.PageItems}
+			reads = append(reads, &pb.Request{Body: &pb.Request_ReadLog{ReadLog: log}})
 		}
 	}
+	for _, region := range regions {
+		for _, read := range reads {
+			r.await("the agreement of all copies", func() error { return r.agree(r.running(region), read) })
+		}
+	}
+}
+
+func (r *run) agree(nodes []*process, read *pb.Request) error {
+	first := r.clients.askNode(nodes[0], read)
+	for _, p := range nodes[1:] {
+		if call := r.clients.askNode(p, read); !call.OK() || !proto.Equal(call.Response, first.Response) {
+			return fmt.Errorf("%v, but %v", first, call)
+		}
+	}
+	return nil
 }
 
 // tapped is a machine that says when it is handling an answer from another node.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
@@ -74,6 +75,9 @@ func (f *fault) disaster() {
 			stop(p)
 		}
 		f.lasts = takesEffect
+		if !f.reinstated(f.region.Other()) {
+			f.noteLasting(history.Rivals, f.region)
+		}
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
@@ -94,6 +98,14 @@ func (f *fault) disaster() {
 		}
 		f.order(f.region.Other(), failover(f.region, true), func(call *history.Call) { end(call.OK() || call.NotApplied()) })
 		f.later(10*time.Second, func() { end(false) })
+	})
+}
+
+// reinstated reports whether a region knows that the last takeover from it is over, or there was none.
+func (r *run) reinstated(region pb.Region) bool {
+	return slices.ContainsFunc(r.running(region), func(p *process) bool {
+		standing := p.core.Vitals().Standing
+		return standing.Term >= r.latest[region.Other()] && standing.Deposed != region
 	})
 }
 
