@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ type replay struct {
 	// first is the index of each log's first slot. It is apart from the head's base, because the
 	// oldest segment may begin in the middle of a log, before any head.
 	first map[GroupID]uint64
+	// broken says that the last segment read has intact records after the one where it stopped.
+	broken bool
 }
 
 // openLogStore reads the log up to its first record that is not intact. After a crash that is the
@@ -38,8 +41,8 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, logger *slog.Logge
 			break
 		}
 	}
-	if rest := numbers[len(s.segments):]; len(rest) > 1 {
-		logger.Error("the log is damaged; other nodes will supply the rest of it", "near", s.path(rest[0]))
+	if rest := numbers[len(s.segments):]; len(rest) > 1 || r.broken {
+		logger.Error("the log is damaged; other nodes will supply the rest of it", "near", s.path(numbers[max(len(s.segments)-1, 0)]))
 	}
 	for _, number := range slices.Backward(numbers[len(s.segments):]) {
 		if err := errors.Join(fs.Remove(s.path(number)), syncFolder(fs, dir)); err != nil {
@@ -92,7 +95,17 @@ func (r *replay) readSegment(number uint32) (follows bool, err error) {
 		}
 		seg.size += at.size
 	}
+	r.broken = intactLater(data[seg.size:], number)
 	return true, nil
+}
+
+// intactLater steps over bad records by their lengths, looking for a good one. A write that was
+// merely cut short has none after it.
+func intactLater(data []byte, segment uint32) bool {
+	for len(data) >= recordHeader && openRecord(data, segment) == nil {
+		data = data[min(len(data), recordHeader+int(binary.LittleEndian.Uint32(data[8:]))):]
+	}
+	return len(data) >= recordHeader
 }
 
 // readAndSync makes what it reads durable: a process that was killed may have left it in the cache.

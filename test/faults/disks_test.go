@@ -116,8 +116,12 @@ func TestADamagedFileIsHealed(t *testing.T) {
 			r.writesAll(east, allTenants(east)...)
 			restart()
 			r.finishUnharmed()
+			if said, _ := os.ReadFile(r.cluster.LogPath(node)); !bytes.Contains(said, []byte("is damaged")) {
+				t.Error("the node never said that a file is damaged")
+			}
 			for path, bad := range damaged {
-				if content, _ := os.ReadFile(path); bytes.HasPrefix(content, bad) {
+				// A segment of the log stays until it is retired; it ends where the damage begins.
+				if content, _ := os.ReadFile(path); bytes.HasPrefix(content, bad) && name != "log" {
 					t.Errorf("%s is still damaged", path)
 				}
 			}
