@@ -8,21 +8,18 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/machine"
 )
 
-const (
-	// writeBytes is the most that goes to the kernel in one call.
-	writeBytes = 256 << 10
-	// readAheadBytes is how far a connection reads ahead of the loop. Beyond it the sender's queue fills.
-	readAheadBytes = 4 << 20
-)
+// readAheadBytes is how far a connection reads ahead of the loop. Beyond it the sender's queue fills.
+const readAheadBytes = 4 << 20
 
 // connection carries one lane between two processes, both ways.
 type connection struct {
 	transport *transport
-	socket    *gatheringSocket
+	socket    *socket
 	stream    io.ReadWriter // the socket, or TLS over it
 	closed    atomic.Bool
 	forget    func() bool
@@ -33,15 +30,14 @@ type connection struct {
 	route *route
 }
 
-func (t *transport) newConnection(socket net.Conn) *connection {
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		if err := tune(tcp); err != nil {
-			t.complain("dead connections will be slow to notice", "", err)
-		}
+func (t *transport) newConnection(conn net.Conn) *connection {
+	tcp := conn.(*net.TCPConn)
+	if err := tune(tcp); err != nil {
+		t.complain("dead connections will be slow to notice", "", err)
 	}
-	c := &connection{transport: t, socket: &gatheringSocket{Conn: socket}}
+	c := &connection{transport: t, socket: newSocket(tcp, t.metrics.writes)}
 	c.stream = c.socket
-	c.forget = context.AfterFunc(t.ctx, func() { _ = socket.Close() })
+	c.forget = context.AfterFunc(t.ctx, func() { _ = tcp.Close() })
 	t.metrics.opened.Inc()
 	t.metrics.connections.Inc()
 	return c
@@ -56,32 +52,31 @@ func (c *connection) close() {
 	}
 }
 
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
+// ready ends the handshake.
+func (c *connection) ready() error {
+	c.socket.gather()
+	return c.socket.SetDeadline(time.Time{})
+}
 
-func (c *connection) send(frames []frame) error {
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+
+// send writes frames, after whatever an earlier call left behind, and reports whether it left any itself.
+func (c *connection) send(manner manner, frames ...frame) (left bool, err error) {
 	w := writers.Get().(*bufio.Writer)
-	w.Reset(c)
+	w.Reset(c.stream)
 	for _, f := range frames {
 		writeFrame(w, f)
 	}
-	err := w.Flush()
+	err = w.Flush()
 	w.Reset(nil)
 	writers.Put(w)
+	if err == nil {
+		left, err = c.socket.flush(manner)
+	}
 	if err != nil {
 		c.close()
 	}
-	return err
-}
-
-// Write passes p to the kernel in as few calls as may be.
-func (c *connection) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0; rest = rest[min(len(rest), writeBytes):] {
-		c.transport.metrics.writes.Inc()
-		if err := c.socket.gather(c.stream, rest[:min(len(rest), writeBytes)]); err != nil {
-			return 0, err
-		}
-	}
-	return len(p), nil
+	return left, err
 }
 
 // receive hands what arrives to the loop, until the connection ends.
@@ -107,44 +102,4 @@ func (c *connection) receive() {
 			ahead = 0
 		}
 	}
-}
-
-// gatheringSocket lets TLS, which makes a system call and so a packet of each 16 KiB record, write
-// many records at once.
-type gatheringSocket struct {
-	net.Conn
-	mutex    sync.Mutex // TLS also writes when it reads an alert or a new key
-	gathered *[]byte
-}
-
-var records = sync.Pool{New: func() any { return new([]byte) }}
-
-// gather writes p to stream, and then all that came of that to the socket.
-func (s *gatheringSocket) gather(stream io.Writer, p []byte) error {
-	buffer := records.Get().(*[]byte)
-	defer records.Put(buffer)
-	*buffer = (*buffer)[:0]
-	s.mutex.Lock()
-	s.gathered = buffer
-	s.mutex.Unlock()
-
-	_, err := stream.Write(p)
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.gathered = nil
-	if err == nil {
-		_, err = s.Conn.Write(*buffer)
-	}
-	return err
-}
-
-func (s *gatheringSocket) Write(p []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.gathered == nil {
-		return s.Conn.Write(p)
-	}
-	*s.gathered = append(*s.gathered, p...)
-	return len(p), nil
 }

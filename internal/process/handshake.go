@@ -48,7 +48,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 		return refusef("%s was expected at %s, but %.64s of %s is there", key.peer.Site, key.peer.Address, answer.Name, answer.Site)
 	}
 	c.peer, c.lane = answer.sender(), key.lane
-	return c.socket.SetDeadline(time.Time{})
+	return c.ready()
 }
 
 // admit is the other half.
@@ -80,7 +80,7 @@ func (t *transport) admit(c *connection) error {
 	}
 	answer := t.hello()
 	answer.Crossed = r != nil && r.crossed()
-	if err := errors.Join(writeHello(c.stream, answer), c.socket.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(writeHello(c.stream, answer), c.ready()); err != nil {
 		return err
 	}
 	if answer.Crossed {

@@ -3,21 +3,26 @@ package process
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A route takes no more messages while this much waits in it. What is urgent is small, and useless when late.
 const (
+	// A route takes no more messages while this much waits in it. What is urgent is small, and useless when late.
 	queueBytes        = 32 << 20
 	controlQueueBytes = 4 << 20
+	// directBytes is the largest message that the loop encrypts and writes itself.
+	directBytes = 64 << 10
 )
 
-// route is the way to one peer on one lane: a queue, and a goroutine that empties it into the
-// newest connection with that peer, whichever end dialled. Whatever is queued while it writes goes
-// out in its next write, so batches grow with the load and an idle route adds no waiting.
+// route is the way to one peer on one lane, over the newest connection with that peer, whichever end dialled.
+//
+// The loop writes a small message itself, if the kernel takes it at once. Handed to a goroutine, it
+// would not leave until the loop rested whenever the node's other cores were busy. All else goes
+// through a queue to the route's goroutine, which dials, waits, and writes many messages together.
 type route struct {
 	routeKey
 	transport *transport
@@ -25,11 +30,11 @@ type route struct {
 	cancel    context.CancelFunc
 	wake      chan struct{}
 	used      atomic.Bool
-	unsent    atomic.Int64 // frames queued or being written
 
 	mutex      sync.Mutex
 	queue      []frame
 	queued     int
+	busy       bool // the goroutine has something to write, and until it has, the loop may not
 	connection *connection
 	// stopDial is set while this end dials, and greeting from when that dial has reached the peer.
 	stopDial context.CancelFunc
@@ -43,20 +48,26 @@ func newRoute(t *transport, key routeKey) *route {
 }
 
 func (r *route) send(f frame) {
-	limit := queueBytes
+	limit, metrics := queueBytes, r.transport.metrics.topic(f.topic)
 	if r.lane == machine.LaneControl {
 		limit = controlQueueBytes
 	}
+	c := r.current()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.queued >= limit {
-		r.transport.metrics.topic(f.topic).dropped.Inc()
-		return
+	switch {
+	case c != nil && !r.busy && len(f.body) <= directBytes:
+		var err error
+		r.busy, err = c.send(withoutWaiting, f)
+		metrics.count(f, err == nil)
+	case r.queued < limit:
+		r.queue, r.queued, r.busy = append(r.queue, f), r.queued+f.weight(), true
+	default:
+		metrics.count(f, false)
 	}
-	r.queue = append(r.queue, f)
-	r.queued += f.weight()
-	r.unsent.Add(1)
-	signal(r.wake)
+	if r.busy {
+		signal(r.wake)
+	}
 }
 
 // open has the route connect though it has nothing to send.
@@ -73,7 +84,6 @@ func (r *route) run() {
 			c.close()
 		}
 	})
-	var frames []frame
 	for {
 		select {
 		case <-r.ctx.Done():
@@ -84,25 +94,44 @@ func (r *route) run() {
 		if c == nil {
 			c = r.connect()
 		}
-		r.mutex.Lock()
-		frames, r.queue, r.queued = r.queue, frames[:0], 0
-		select {
-		case <-r.wake: // it was for these frames
-		default:
-		}
-		r.mutex.Unlock()
-
-		// A write that failed may have arrived in part, so it is never repeated.
-		sent := c != nil && c.send(frames) == nil
-		for _, f := range frames {
-			r.transport.metrics.topic(f.topic).count(f, sent)
-		}
-		r.unsent.Add(-int64(len(frames)))
-		clear(frames)
+		r.drain(c)
 	}
 }
 
-func (r *route) sending() bool { return r.unsent.Load() > 0 && r.current() != nil }
+// drain writes out the queue, or drops it if there is no connection.
+func (r *route) drain(c *connection) {
+	r.mutex.Lock()
+	frames, busy := r.queue, r.busy
+	r.queue, r.queued = nil, 0
+	select {
+	case <-r.wake: // it was for these frames
+	default:
+	}
+	r.mutex.Unlock()
+	if !busy {
+		return
+	}
+
+	err := net.ErrClosed
+	if c != nil {
+		// A write that failed may have arrived in part, so it is never repeated.
+		_, err = c.send(waiting, frames...)
+	}
+	for _, f := range frames {
+		r.transport.metrics.topic(f.topic).count(f, err == nil)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.busy = len(r.queue) > 0
+}
+
+// sending reports whether there is something to write, and a connection to write it to.
+func (r *route) sending() bool {
+	connected := r.current() != nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return connected && r.busy
+}
 
 // current returns the route's connection, if it has one that is open.
 func (r *route) current() *connection {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -28,6 +30,34 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The loop's own writes fill the kernel's buffers, so one is left half done for the route's goroutine.
+func TestOrderHoldsWhenTheKernelHasNoRoom(t *testing.T) {
+	keys := authority(t)
+	a, b := start(t, "east-0", machine.East, keys()), start(t, "east-1", machine.East, keys())
+	a.reach(t, b, machine.TopicRaft)
+	r := a.route(routeKey{b.self.Peer, machine.LaneData})
+	eventually(t, "the route is idle", func() bool { return !r.sending() })
+	must(t, r.current().socket.Conn.(*net.TCPConn).SetWriteBuffer(16<<10))
+
+	body := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, directBytes-i) }
+	sent := 0
+	for range 5 {
+		a.Call(func() {
+			for ; !r.sending(); sent++ {
+				a.Send(b.self.Peer, machine.TopicRaft, body(sent%256))
+			}
+			a.Send(b.self.Peer, machine.TopicRaft, body(sent%256))
+			sent++
+		})
+		eventually(t, "all arrive", func() bool { return len(b.inbox) == sent })
+	}
+	for i := range sent {
+		if !bytes.Equal(b.next(t).body, body(i%256)) {
+			t.Fatalf("message %d is not what was sent", i)
+		}
 	}
 }
 
@@ -185,4 +215,30 @@ func BenchmarkRoundTrip(b *testing.B) {
 		near.Send(far.self.Peer, machine.TopicRaft, make([]byte, 512))
 	})
 	<-done
+}
+
+// BenchmarkDeparture measures how long a message takes to leave when its sender's loop stays busy
+// after sending, as a leader's does, and every other thread of the process is busy too, as during a compaction.
+func BenchmarkDeparture(b *testing.B) {
+	const work = 500 * time.Microsecond
+	near, far := start(b, "east-0", machine.East), start(b, "east-1", machine.East)
+	near.reach(b, far, machine.TopicRaft)
+	for range runtime.GOMAXPROCS(0) - 1 {
+		go func() {
+			for b.Context().Err() == nil {
+			}
+		}()
+	}
+	var waited time.Duration
+	for b.Loop() {
+		near.Call(func() {
+			sent, began := value(near.transport.metrics.topic(machine.TopicRaft).sent), time.Now()
+			near.Send(far.self.Peer, machine.TopicRaft, make([]byte, 512))
+			for time.Since(began) < work && value(near.transport.metrics.topic(machine.TopicRaft).sent) == sent {
+			}
+			waited += time.Since(began)
+		})
+		far.next(b)
+	}
+	b.ReportMetric(float64(waited.Microseconds())/float64(b.N), "µs-to-leave")
 }
