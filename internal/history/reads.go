@@ -130,12 +130,12 @@ func (r *reader) checkServed(call *Call) {
 
 // mayShowLostWrites reports whether the read may show writes of which no trace is left.
 func (r *reader) mayShowLostWrites(call *Call) bool {
-	if call.Final || !r.disksLostIn(call.Region, call.Start) {
+	if call.Final || !r.copyGivenUp(call.Region, call.Start) {
 		return false
 	}
 	// Even so, a token that names a surviving write after the loss began must be honoured.
 	w := r.tokens[tokenPresented(call)]
-	return (r.lossReported || r.during(OldDisks, call.Start, forever) != nil) && (w == nil || r.disksLostIn(call.Region, w.sent))
+	return (r.lossReported || r.during(OldDisks, call.Start, forever) != nil) && (w == nil || r.copyGivenUp(call.Region, w.sent))
 }
 
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write
