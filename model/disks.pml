@@ -45,7 +45,6 @@ bool saved, restored;
 
 #define me        copy[_pid]
 #define Other(N)  ((_pid + (N)) % 3)
-#define Third(N)  ((_pid + 3 - (N)) % 3)
 #define TermOf(N) copy[Other(N)].term
 #define MayVote   Needs(hold_votes, !me.suspect)
 #define Extends(a, b) (((a) & (b)) == (b) && (((a) ^ (b)) & ((b) | (b) >> 1 | (b) >> 2 | (b) >> 3)) == 0)

@@ -18,8 +18,7 @@ mtype:rule = {
 	new_incarnation,   // and starts a new incarnation of its log
 	token_incarnation, // a token names the incarnation
 	compare_logs,      // it is confirmed only if it has all that the other has of its log
-	compare_ruler,     // a deposed shard is re-seeded if the ruler lacks what it has of the ruler's log
-	undo_floor,        // or if it can no longer undo back to the cut
+	undo_floor,        // a deposed shard is re-seeded if it can no longer undo back to the cut
 	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
 	salvage_first,     // it hands over what it holds past the cut before it is wiped
 	log_salvage        // which leaves an entry in the ruler's log
@@ -52,7 +51,7 @@ mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver 
 	me.hollow || me.phase == surrendered && !Outranks -> SurrenderTo : ( \
 	twin.surrenderedTo == me.term -> mustTakeOver : carryOn)))
 #define MeetRuler ( \
-	twin.term > me.term && Intact && !me.hollow && Needs(compare_ruler, Extends(twin.outbox, me.inbox)) && \
+	twin.term > me.term && Intact && !me.hollow && Extends(twin.outbox, me.inbox) && \
 	Needs(undo_floor, twin.cut >= me.undoFloor) && twin.cut >= me.salvagedAt -> mustRejoin : ( \
 	twin.term == me.term && (Reseeding(me) || Intact && me.cut == twin.cut) -> Confirm : reseed))
 #define Meet ( \

@@ -88,6 +88,7 @@ active [2] proctype directory() {
 	:: d_step { !me.down && !me.waiting -> me.down = true; printf("%d freezes\n", _pid) }
 	:: d_step { me.down && Needs(down_throughout, !other.waiting) -> me.down = false; printf("%d resumes\n", _pid) }
 
-	:: d_step { !me.down && me.leased && me.leaseTerm < other.over -> printf("%d writes\n", _pid); assert(false) }
+	// Two takeovers in one term are as bad: neither has raised its epochs past the other's.
+	:: d_step { !me.down && me.leased && me.leaseTerm < other.over + me.ruling -> printf("%d writes\n", _pid); assert(false) }
 	od
 }
