@@ -17,6 +17,7 @@ import (
 
 	"tidewell.dev/homeport/internal/api"
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/console"
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/memory"
@@ -115,7 +116,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	}
 	server := api.New(api.Config{
 		Backend: running, Node: n.Name, AdminToken: n.token,
-		TLS: n.forClients(), Registry: n.registry, Log: n.log,
+		TLS: n.forClients(), Registry: n.registry, Log: n.log, Console: console.Handler(),
 	})
 	n.traffic.server.Store(server)
 
