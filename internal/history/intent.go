@@ -29,6 +29,10 @@ func (in *intent) causes() []*Call {
 	return slices.DeleteFunc(slices.Concat(in.attempts, in.replays), (*Call).NotApplied)
 }
 
+func (in *intent) forced() bool {
+	return slices.ContainsFunc(in.replays, func(c *Call) bool { return c.Request.GetResolve().Force })
+}
+
 // open reports whether the intent can account for a write that no acknowledgement names.
 func (in *intent) open() bool {
 	return slices.ContainsFunc(in.causes(), func(c *Call) bool { return c.Response.GetCommit() == nil })

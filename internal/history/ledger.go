@@ -72,8 +72,7 @@ func (t *tenant) checkResolution(w *write) {
 
 // checkReplay requires a replay that was not forced to have found the records as its write did.
 func (t *tenant) checkReplay(w, replay *write) {
-	forced := slices.ContainsFunc(w.intent.replays, func(c *Call) bool { return c.Request.GetResolve().Force })
-	if forced || len(w.intent.writes) > 2 {
+	if w.intent.forced() || len(w.intent.writes) > 2 {
 		return
 	}
 	for _, op := range w.item.Ops {

@@ -48,7 +48,8 @@ func (t *tenant) checkOnce(in *intent, sharing []*intent) {
 		}
 	}
 	for _, other := range sharing {
-		if twin := other.survivor(); twin != nil && twin.seq > w.seq {
+		// An operator may force a replay though its key has since been used for another write.
+		if twin := other.survivor(); twin != nil && twin.seq > w.seq && (!other.forced() || len(twin.acks) > 0) {
 			t.violate(ruleOnce, "one idempotency key was applied twice", in.attempts[0], other.attempts[0])
 		}
 	}
