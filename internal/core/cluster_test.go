@@ -51,7 +51,7 @@ func newClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *clu
 		c.Logs = slog.NewTextHandler(t.Output(), nil)
 	}
 	if c.config.Witness != "" {
-		witness.New(c.World.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0))
+		witness.New(c.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0))
 	}
 	for _, region := range []pb.Region{east, west} {
 		for i := range nodes {
@@ -77,7 +77,7 @@ func (c *cluster) start(region pb.Region) {
 	}
 	for _, n := range c.nodes[region] {
 		var err error
-		config.FS, n.machine = n.disk, c.World.Start(n.name, n.peer, 0)
+		config.FS, n.machine = n.disk, c.Start(n.name, n.peer, 0)
 		if n.core, err = core.Start(n.machine, config); err != nil {
 			c.Fatal(err)
 		}

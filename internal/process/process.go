@@ -66,7 +66,7 @@ func Start(c Config) (*Process, error) {
 // belonged to the loop to itself. What last sends goes out, if it can at once, before the process hangs up.
 func (p *Process) Close(last func()) {
 	p.loop.stop()
-	p.workers.all.Wait()
+	p.all.Wait()
 	last()
 	p.transport.stop()
 	p.workers.stop()

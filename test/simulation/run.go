@@ -68,7 +68,7 @@ type run struct {
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) (result Result) {
 	r := newRun(seed, logs)
-	result = Result{Setting: r.setting.String(), History: r.history}
+	result = Result{Setting: r.String(), History: r.history}
 	defer func() {
 		if p := recover(); p != nil {
 			r.failf("panic: %v\n%s", p, debug.Stack())
