@@ -28,12 +28,12 @@ var rows = [][]string{
 	{"lease"},
 	{"directory"},
 	{"replica", "call"},
-	{"ownership", "placement", "machine", "limits"},
+	{"ownership", "placement", "packing", "machine", "limits"},
 	{"proto"},
 }
 
 // The core runs on a machine.Machine and knows no other world, so that a simulated run can be replayed.
-var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "call", "machine"}
+var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "machine"}
 
 var (
 	bannedImports = []string{"math/rand", "math/rand/v2", "crypto/rand", "hash/maphash", "net/http", "os/exec"}
