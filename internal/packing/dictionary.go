@@ -3,45 +3,47 @@ package packing
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
-// A dictionary's symbols are the 256 bytes, and then its phrases.
+// A dictionary's symbols are the 256 bytes, then its phrases, and last the escape.
 const (
-	symbols        = 1024
+	symbolBits     = 10
+	symbols        = 1 << symbolBits
+	escape         = symbols - 1
+	mostPhrases    = escape - 256
 	shortestPhrase = 3
 	longestPhrase  = 16
-	longestCode    = 12 // bits
-	buckets        = 4096
+	contexts       = 8
 )
 
 // ID names a dictionary. It is never zero.
 type ID uint32
 
-// Dictionary is a table of common phrases, and a Huffman code for those and for single bytes. A
-// document is cut into the longest phrases that match, as in FSST (Boncz, Neumann and Leis, 2020).
+// Dictionary is a table of common phrases and a few Huffman codes. A document is cut into the longest
+// phrases that match, and single bytes between them, as in FSST (Boncz, Neumann and Leis, 2020). Each
+// phrase says which code is used up to the next, so what follows `"qty":` costs what digits cost.
 // Nothing is set up for each document, which is what makes it quicker than zstd with a dictionary.
 // It is safe from any goroutine.
 //
-// Stored, it is each symbol's code length, followed for a phrase by its length and its bytes.
+// Stored, it is each phrase as its context, its length and its bytes; a byte that is no context; and
+// for each context the code length of the escape and of each symbol.
 type Dictionary struct {
 	id     ID
 	stored []byte
 
-	count  int
-	text   [symbols][longestPhrase]byte
-	length [symbols]uint8
+	count   int
+	text    [symbols][longestPhrase]byte
+	length  [symbols]uint8
+	context [symbols]uint8 // that a phrase leads to
 
 	// To find phrases: chains of those with the same hash of their first bytes, longest first.
-	first [buckets]uint16
+	first [1 << 12]uint16
 	next  [symbols]uint16
 
-	codes [symbols]uint16 // the code, above 4 bits of its length
-	// By the next longestCode bits of input: the symbol, above 4 bits of its code's length.
-	table [1 << longestCode]uint16
+	codes [contexts]code
 }
 
 // ID returns the dictionary's name.
@@ -55,21 +57,28 @@ func IDOf(stored []byte) ID { return max(1, ID(xxh3.Hash(stored))) }
 
 // Parse reads a stored dictionary, which it keeps.
 func Parse(stored []byte) (*Dictionary, error) {
-	if len(stored) < 256 {
-		return nil, ErrMalformed
-	}
-	widths := slices.Clone(stored[:256])
 	var phrases []string
-	for rest := stored[256:]; len(rest) > 0; {
-		if len(rest) < 2 || rest[1] < shortestPhrase || rest[1] > longestPhrase || len(rest) < 2+int(rest[1]) || len(widths) == symbols {
+	var leadsTo []uint8
+	rest := stored
+	for ; len(rest) >= 2 && rest[0] < contexts; rest = rest[2+rest[1]:] {
+		if n := int(rest[1]); n < shortestPhrase || n > longestPhrase || len(rest) < 2+n || len(phrases) == mostPhrases {
 			return nil, ErrMalformed
 		}
-		widths, phrases, rest = append(widths, rest[0]), append(phrases, string(rest[2:2+rest[1]])), rest[2+rest[1]:]
+		leadsTo, phrases = append(leadsTo, rest[0]), append(phrases, string(rest[2:2+rest[1]]))
 	}
 	d := withPhrases(phrases)
 	d.id, d.stored = IDOf(stored), stored
-	if !d.assignCodes(widths) {
+	copy(d.context[256:], leadsTo)
+	if len(rest) != 1+contexts*(1+d.count) {
 		return nil, ErrMalformed
+	}
+	for i, widths := range slices.Collect(slices.Chunk(rest[1:], 1+d.count)) {
+		var all [symbols]uint8
+		all[escape] = widths[0]
+		copy(all[:], widths[1:])
+		if !d.codes[i].assign(all[:]) {
+			return nil, ErrMalformed
+		}
 	}
 	return d, nil
 }
@@ -100,24 +109,6 @@ func sortedBy[K cmp.Ordered](keys []K) []uint16 {
 	return order
 }
 
-// assignCodes makes the canonical prefix code with these lengths, and reports whether there is one.
-func (d *Dictionary) assignCodes(widths []uint8) bool {
-	used := 0 // of the table
-	for _, s := range sortedBy(widths) {
-		width := uint16(widths[s])
-		if width == 0 || width > longestCode || used+len(d.table)>>width > len(d.table) {
-			return false
-		}
-		code := bits.Reverse16(uint16(used)) >> (16 - longestCode) // the first bit comes lowest
-		d.codes[s] = code<<4 | width
-		for i := int(code); i < len(d.table); i += 1 << width {
-			d.table[i] = s<<4 | width
-		}
-		used += len(d.table) >> width
-	}
-	return true
-}
-
 func bucket(text []byte) uint32 {
 	return (uint32(text[0]) | uint32(text[1])<<8 | uint32(text[2])<<16) * 0x9e3779b1 >> 20
 }
@@ -138,43 +129,63 @@ func (d *Dictionary) match(text []byte) uint16 {
 func (d *Dictionary) encode(out, text []byte) []byte {
 	var held uint64
 	var count uint16
-	for len(text) > 0 {
+	for code := &d.codes[0]; len(text) > 0; {
 		s := d.match(text) % symbols
 		text = text[d.length[s]:]
-		held |= uint64(d.codes[s]>>4) << count
-		if count += d.codes[s] & 15; count >= 32 {
+		if word := code.words[s]; word != 0 {
+			held |= uint64(word>>4) << count
+			count += word & 15
+		} else {
+			word = code.words[escape]
+			held |= (uint64(word>>4) | uint64(s)<<(word&15)) << count
+			count += word&15 + symbolBits
+		}
+		if count >= 32 {
 			out, held, count = binary.LittleEndian.AppendUint32(out, uint32(held)), held>>32, count-32
+		}
+		if s >= 256 {
+			code = &d.codes[d.context[s]%contexts]
 		}
 	}
 	return binary.LittleEndian.AppendUint32(out, uint32(held))[:len(out)+int(count+7)/8]
 }
 
-// decode returns nil if the codes are not those of size bytes.
-func (d *Dictionary) decode(codes []byte, size int) []byte {
+// decode returns nil if the input is not the code of size bytes.
+func (d *Dictionary) decode(input []byte, size int) []byte {
 	out := make([]byte, size+longestPhrase) // every symbol is copied at full width
-	n, at := 0, 0
-	for n < size && at/8 < len(codes) {
-		var word [8]byte
-		if rest := codes[at/8:]; len(rest) >= len(word) {
-			word = [8]byte(rest)
-		} else {
-			copy(word[:], rest)
-		}
-		held := binary.LittleEndian.Uint64(word[:]) >> (at % 8)
-		for i := 0; i < 56/longestCode && n < size; i++ {
-			entry := d.table[held%(1<<longestCode)]
-			if entry == 0 {
+	code := &d.codes[0]
+	n, at := 0, uint(0) // bytes written, and bits read
+	for n < size && at/8 < uint(len(input)) {
+		held := bitsAt(input, at)
+		for refillAt := at + 56 - longestCode - symbolBits; at <= refillAt && n < size; {
+			entry := code.table[held%(1<<longestCode)]
+			s, width := entry>>4%symbols, uint(entry&15)
+			if s == escape {
+				s, width = uint16(held>>width)%symbols, width+symbolBits
+			}
+			if width == 0 {
 				return nil
 			}
-			s := entry >> 4 % symbols
 			*(*[longestPhrase]byte)(out[n:]) = d.text[s]
-			n += int(d.length[s])
-			held >>= entry & 15
-			at += int(entry & 15)
+			n, held, at = n+int(d.length[s]), held>>(width%64), at+width
+			if s >= 256 {
+				code = &d.codes[d.context[s]%contexts]
+			}
 		}
 	}
-	if n != size || (at+7)/8 != len(codes) {
+	if n != size || (at+7)/8 != uint(len(input)) {
 		return nil
 	}
 	return out[:size:size]
+}
+
+// bitsAt returns at least 56 bits from a place in the input on, with zeros past its end.
+func bitsAt(input []byte, at uint) uint64 {
+	rest := input[at/8:]
+	if len(rest) >= 8 {
+		return binary.LittleEndian.Uint64(rest) >> (at % 8)
+	}
+	var word [8]byte
+	copy(word[:], rest)
+	return binary.LittleEndian.Uint64(word[:]) >> (at % 8)
 }

@@ -3,13 +3,14 @@ package packing
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
 // rounds is enough for phrases to grow to their longest, and then settle.
 const rounds = 7
 
-// Train makes a dictionary for documents like these. It takes about a millisecond for 2 KiB of them,
+// Train makes a dictionary for documents like these. It takes about a millisecond a KiB of them,
 // and always gives the same result for the same samples.
 func Train(samples [][]byte) *Dictionary {
 	var phrases []string
@@ -18,21 +19,20 @@ func Train(samples [][]byte) *Dictionary {
 	}
 
 	d := withPhrases(phrases)
-	counts := make([]int, d.count)
-	for _, text := range samples {
-		for len(text) > 0 {
-			s := d.match(text)
-			counts[s]++
-			text = text[d.length[s]:]
-		}
-	}
-	widths := codeWidths(counts)
-	stored := slices.Clone(widths[:256])
+	context, counts := chooseContexts(followers(d, samples))
+	var stored []byte
 	for i, phrase := range phrases {
-		stored = append(append(stored, widths[256+i], byte(len(phrase))), phrase...)
+		stored = append(append(stored, context[256+i], byte(len(phrase))), phrase...)
 	}
-	d.id, d.stored = IDOf(stored), stored
-	d.assignCodes(widths)
+	stored = append(stored, contexts)
+	for _, h := range counts {
+		widths := h.widths()
+		stored = append(append(stored, widths[escape]), widths[:d.count]...)
+	}
+	d, err := Parse(stored)
+	if err != nil {
+		panic(err)
+	}
 	return d
 }
 
@@ -59,26 +59,97 @@ func bestPhrases(d *Dictionary, samples [][]byte, grow bool) []string {
 	phrases := slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
 		return cmp.Or(cmp.Compare(saving(b), saving(a)), cmp.Compare(a, b))
 	})
-	return phrases[:min(len(phrases), symbols-256)]
+	return phrases[:min(len(phrases), mostPhrases)]
 }
 
-// codeWidths gives every symbol a code length, also one that was never seen. All start at the
-// longest; then, while there is room in the code, it shortens the one that saves the most bits for
-// the room that it takes.
-func codeWidths(counts []int) []uint8 {
-	widths := slices.Repeat([]uint8{longestCode}, len(counts))
-	room := 1<<longestCode - len(counts)
-	for {
-		best, bestWorth := -1, 0
-		for s, count := range counts {
-			if worth := count << widths[s]; worth > bestWorth && 1<<(longestCode-widths[s]) <= room {
-				best, bestWorth = s, worth
+// followers returns, for each phrase, the symbols that came after it up to and including the next
+// phrase. Those at the start of a document are listed under symbol zero.
+func followers(d *Dictionary, samples [][]byte) [][]uint16 {
+	after := make([][]uint16, d.count)
+	for _, text := range samples {
+		for last := uint16(0); len(text) > 0; {
+			s := d.match(text)
+			after[last], text = append(after[last], s), text[d.length[s]:]
+			if s >= 256 {
+				last = s
 			}
 		}
-		if best < 0 {
-			return widths
-		}
-		room -= 1 << (longestCode - widths[best])
-		widths[best]--
 	}
+	return after
+}
+
+// chooseContexts puts together the phrases that are followed by the same kind of thing. It is k-means,
+// with bits for distance; each new context starts from the phrase that is worst served so far.
+func chooseContexts(after [][]uint16) (context []uint8, counts [contexts]histogram) {
+	context = make([]uint8, len(after))
+	recount := func() (costs [contexts]*[symbols]float64) {
+		counts = [contexts]histogram{}
+		for phrase, symbols := range after {
+			counts[context[phrase]].add(symbols)
+		}
+		for i := range counts {
+			costs[i] = counts[i].costs()
+		}
+		return costs
+	}
+	alone := make([]float64, len(after)) // what each would cost with a context to itself
+	for phrase := 256; phrase < len(after); phrase++ {
+		var own histogram
+		own.add(after[phrase])
+		alone[phrase] = cost(own.costs(), after[phrase])
+	}
+
+	costs := recount()
+	for newest := uint8(1); newest < contexts; newest++ {
+		worst, mostLost := 0, 0.0
+		for phrase := 256; phrase < len(after); phrase++ {
+			if lost := cost(costs[context[phrase]], after[phrase]) - alone[phrase]; lost > mostLost {
+				worst, mostLost = phrase, lost
+			}
+		}
+		if worst == 0 {
+			break
+		}
+		context[worst] = newest
+		for range 3 {
+			costs = recount()
+			for phrase := 256; phrase < len(after); phrase++ {
+				for i := range newest + 1 {
+					if cost(costs[i], after[phrase]) < cost(costs[context[phrase]], after[phrase]) {
+						context[phrase] = i
+					}
+				}
+			}
+		}
+		costs = recount()
+	}
+	return context, counts
+}
+
+func (h *histogram) add(symbols []uint16) {
+	for _, s := range symbols {
+		h[s]++
+	}
+}
+
+// costs estimates the bits that each symbol would take.
+func (h *histogram) costs() *[symbols]float64 {
+	total := 1
+	for _, count := range h {
+		total += count
+	}
+	var costs [symbols]float64
+	for s, count := range h {
+		if costs[s] = longestCode + symbolBits/2; count > 0 {
+			costs[s] = math.Log2(float64(total) / float64(count))
+		}
+	}
+	return &costs
+}
+
+func cost(costs *[symbols]float64, of []uint16) (bits float64) {
+	for _, s := range of {
+		bits += costs[s]
+	}
+	return bits
 }
