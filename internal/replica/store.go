@@ -68,11 +68,12 @@ func storeOptions(memoryBytes int64) *pebble.Options {
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // or it would not be durable
 	o.Experimental.ReadSamplingMultiplier = -1                            // reads never cause compactions
 	for i := range o.Levels {
-		o.Levels[i].BlockSize = 8 << 10
-		o.Levels[i].IndexBlockSize = 128 << 10
+		o.Levels[i].BlockSize = 4 << 10
+		o.Levels[i].IndexBlockSize = 124 << 10
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// State machines compress their values once. Blocks would be compressed again by every compaction.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }
 

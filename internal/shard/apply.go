@@ -91,7 +91,7 @@ func (c *change) command(data []byte) {
 func (c *change) execute(command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return c.commit(body.Commit)
+		return c.commit(body.Commit, command.Fingerprint)
 	case *shardpb.Command_Batch:
 		return c.receive(body.Batch)
 	case *shardpb.Command_Create:
@@ -106,6 +106,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 		return c.seed(body.Seed)
 	case *shardpb.Command_Tick:
 		c.tick(body.Tick)
+	case *shardpb.Command_Dictionary:
+		c.useDictionary(body.Dictionary)
 	case *shardpb.Command_Meet:
 		c.meet(body.Meet)
 	case *shardpb.Command_Vouch:

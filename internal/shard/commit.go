@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/packing"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -11,12 +12,12 @@ import (
 // commit judges a client's write: first its key, then the owner, the epoch and the conditions.
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
-func (c *change) commit(r *pb.CommitRequest) Result {
+func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
 	if first := c.findReceipt(c.state, r.Tenant, r.IdempotencyKey); first != nil {
-		if first.Fingerprint != fingerprint(r.Ops) {
+		if first.Fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
 		return c.answer(r.Tenant, first)
@@ -31,6 +32,9 @@ func (c *change) commit(r *pb.CommitRequest) Result {
 	if r.Epoch != 0 && r.Epoch != t.epoch {
 		return refused(StaleEpoch(r.Epoch, t.epoch, t.owner))
 	}
+	if _, missing := c.unsent(r.Ops); missing {
+		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
+	}
 	before, e := c.overwritten(r.Tenant, r.Ops)
 	if e != nil {
 		return refused(e)
@@ -41,7 +45,7 @@ func (c *change) commit(r *pb.CommitRequest) Result {
 		}
 		op.IfMatch, op.IfAbsent = "", false
 	}
-	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey}, before)
+	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before)
 	t = c.tenants.current(r.Tenant)
 	return c.answer(r.Tenant, &shardpb.Receipt{Origin: c.here, Offset: offset, Epoch: t.epoch, Seq: t.seq})
 }
@@ -51,7 +55,7 @@ func (c *change) overwritten(tenant string, ops []*pb.Op) ([][]byte, *pb.Error) 
 	before, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
 		before[i] = c.get(c.record(tenant, op.Key))
-		if size += len(before[i]); size > limits.OverwrittenBytes {
+		if size += packing.Size(parseRecord(before[i]).packed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
@@ -77,6 +81,7 @@ func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	undo := encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
 	c.supersedeTwins(e)
+	c.attachDictionaries(e)
 	offset = c.append(e)
 	c.set(c.undo(offset), undo)
 	return offset
@@ -93,7 +98,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
-		receipt := &shardpb.Receipt{Fingerprint: fingerprint(e.Ops), Origin: origin, Offset: offset, Epoch: e.Epoch, Seq: e.Seq}
+		receipt := &shardpb.Receipt{Fingerprint: e.Fingerprint, Origin: origin, Offset: offset, Epoch: e.Epoch, Seq: e.Seq}
 		c.set(c.receipt(c.state.ReceiptGeneration, hashKey(e.Tenant, e.IdempotencyKey)), encode(receipt))
 	}
 }

@@ -48,7 +48,7 @@ func refusedBatch(why string) Result {
 	return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "a batch was refused: %s", why))
 }
 
-// misfit decodes an entry and says why it cannot come next in its tenants' order. Offsets already
+// misfit decodes an entry, keeps its dictionaries, and says why it cannot come next in its tenants' order. Offsets already
 // guarantee that it can, so a misfit is a bug or damage, and applying it would spread that.
 func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
@@ -56,6 +56,11 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	}
 	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_SALVAGE {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
+	}
+	for _, dictionary := range e.Dictionaries {
+		if !c.keepDictionary(dictionary) {
+			return fmt.Errorf("it brings a dictionary, and another here has the same name")
+		}
 	}
 	if b.StrandedBy != 0 {
 		return nil

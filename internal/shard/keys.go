@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"tidewell.dev/homeport/internal/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -14,15 +15,16 @@ type keys []byte
 type table byte
 
 const (
-	tableHistory  table = 'h' // tenant: its latest epochs
-	tableReceipts table = 'k' // generation, hash of tenant and idempotency key: Receipt
-	tableLog      table = 'l' // origin, offset: Entry
-	tableRecords  table = 'r' // tenant, 0, key: record
-	tableState    table = 's' // State
-	tableTenants  table = 't' // tenant: row
-	tableUndo     table = 'u' // offset in the outbox: Undo
-	tableTwins    table = 'w' // hash of tenant and idempotency key: Twins
-	tableLedger   table = 'x' // itemName: Item
+	tableDictionaries table = 'd' // ID: dictionary
+	tableHistory      table = 'h' // tenant: its latest epochs
+	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: Receipt
+	tableLog          table = 'l' // origin, offset: Entry
+	tableRecords      table = 'r' // tenant, 0, key: record
+	tableState        table = 's' // State
+	tableTenants      table = 't' // tenant: row
+	tableUndo         table = 'u' // offset in the outbox: Undo
+	tableTwins        table = 'w' // hash of tenant and idempotency key: Twins
+	tableLedger       table = 'x' // itemName: Item
 )
 
 func (k keys) start(t table, room int) []byte {
@@ -46,6 +48,10 @@ func (k keys) entry(origin pb.Region, offset uint64) []byte {
 
 func (k keys) undo(offset uint64) []byte {
 	return binary.BigEndian.AppendUint64(k.start(tableUndo, 8), offset)
+}
+
+func (k keys) dictionaryKey(id packing.ID) []byte {
+	return binary.BigEndian.AppendUint32(k.start(tableDictionaries, 4), uint32(id))
 }
 
 // offsetOf reads the offset that ends an entry's key.
@@ -78,19 +84,19 @@ type record struct {
 	origin     pb.Region
 	offset     uint64
 	epoch, seq uint64
-	document   []byte
+	packed     []byte
 }
 
 func (r record) appendTo(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(r.origin)), r.offset)
-	return append(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.document...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.packed...)
 }
 
 // parseRecord reads what appendTo wrote; nothing at all is a record with no document.
 func parseRecord(b []byte) (r record) {
 	if len(b) > 0 {
 		r.origin = pb.Region(b[0])
-		r.document = uvarints(b[1:], &r.offset, &r.epoch, &r.seq)
+		r.packed = uvarints(b[1:], &r.offset, &r.epoch, &r.seq)
 	}
 	return r
 }

@@ -63,7 +63,7 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		in.Writes++
 		c.state.StrandedOpen++
 		name = itemName(p, e)
-		e.Incarnation, e.Term, e.Resolutions = p.Incarnation, uint64(p.Term), nil
+		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
 		c.set(c.item(name), encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
 		if e.IdempotencyKey != "" {
 			twins, key := &shardpb.Twins{}, c.twins(hashKey(e.Tenant, e.IdempotencyKey))
@@ -92,7 +92,7 @@ func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term
 
 func (c *change) noteIfRetried(f *filing, name []byte, write *shardpb.Entry) {
 	if c.tenants.authority(write.Tenant).owner == c.here {
-		if r := c.findReceipt(c.state, write.Tenant, write.IdempotencyKey); r != nil && r.Fingerprint == fingerprint(write.Ops) {
+		if r := c.findReceipt(c.state, write.Tenant, write.IdempotencyKey); r != nil && r.Fingerprint == write.Fingerprint {
 			f.retried = append(f.retried, &shardpb.Resolution{Item: name, State: superseded})
 		}
 	}
@@ -150,7 +150,7 @@ func (c *change) supersedeTwins(e *shardpb.Entry) {
 	for _, name := range twins.Items {
 		var item shardpb.Item
 		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
-		if !resolved && c.load(c.item(name), &item) && item.State == open && fingerprint(item.Write.Ops) == fingerprint(e.Ops) {
+		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
 			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded})
 		}
 	}
@@ -183,16 +183,17 @@ func (s *source) describeItem(name []byte, item *shardpb.Item) *pb.StrandedWrite
 	}
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
-			Key: op.Key, Before: documentBefore(w, i), Value: op.Value, Current: parseRecord(s.get(s.record(w.Tenant, op.Key))).document,
+			Key: op.Key, Before: s.documentBefore(w, i), Value: s.unpack(op.Value),
+			Current: s.unpack(parseRecord(s.get(s.record(w.Tenant, op.Key))).packed),
 		})
 	}
 	return described
 }
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
-func documentBefore(w *shardpb.Entry, op int) []byte {
+func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
 	if before := w.GetUndo().GetBefore(); op < len(before) {
-		return parseRecord(before[op]).document
+		return s.unpack(parseRecord(before[op]).packed)
 	}
 	return nil
 }

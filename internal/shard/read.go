@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/ownership"
+	"tidewell.dev/homeport/internal/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -180,7 +181,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.epoch, Seq: shown.seq}).Response()
 	}
 	return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{
-		Value: rec.document, Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
+		Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
 	}}}
 }
 
@@ -202,13 +203,13 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 			it.SetBounds(prefix, past(prefix))
 		}
 		r.walkFrom(it, r.record(q.Tenant, q.Cursor), func(key, value []byte) bool {
-			if !p.take(len(value)) {
+			rec := parseRecord(value)
+			if !p.take(packing.Size(rec.packed)) {
 				list.Next = string(key[skip:])
 				return false
 			}
-			rec := parseRecord(value)
 			list.Items = append(list.Items, &pb.Record{
-				Key: string(key[skip:]), Value: bytes.Clone(rec.document), Etag: r.position(rec.origin, rec.offset).ETag(),
+				Key: string(key[skip:]), Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
 			})
 			return true
 		})

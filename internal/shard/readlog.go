@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -59,9 +58,16 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		r.answer = Early
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 	}
-	for i, raw := range r.entries(q.Origin, after+1, log.End, PageItems(q.Limit), limits.PageBytes) {
+	room := newPage(q.Limit)
+	for i, raw := range r.entries(q.Origin, after+1, log.End, room.items, room.bytes) {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
 		r.check(e.UnmarshalVTUnsafe(raw))
+		for _, op := range e.Ops {
+			op.Value = r.unpack(op.Value)
+		}
+		if !room.take(e.SizeVT()) {
+			break
+		}
 		by, _ := log.StrandedBy(offset)
 		page.Items = append(page.Items, describeEntry(offset, e, by != 0))
 	}

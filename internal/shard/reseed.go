@@ -46,6 +46,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 				e.Undo = undo
 			}
 			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
+			r.loosen(e)
 			if salvage.Entries = append(salvage.Entries, e); salvage.SizeVT() > pieceBytes {
 				return
 			}
@@ -154,6 +155,7 @@ func (c *change) seed(s *shardpb.Seed) Result {
 		c.deleteRange(c.keys, past(c.keys))
 		a.Phase, a.Hollow, a.Outbox, a.Inbox = ownership.Phase_PHASE_SEEDING, true, &ownership.Log{}, &ownership.Log{}
 		a.UndoFloor, a.SalvagedAt = 0, 0
+		state.Dictionary, state.SentDictionaries = 0, nil
 		state.Snapshot, state.Common, state.InboxCommon, state.StrandedOpen = s.Snapshot, 0, 0, 0
 		c.reloadTenants()
 	}

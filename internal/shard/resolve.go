@@ -62,7 +62,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		key = ownKey
 	}
 	if first := c.findReceipt(c.state, w.Tenant, key); first != nil {
-		if first.Fingerprint == fingerprint(w.Ops) {
+		if first.Fingerprint == w.Fingerprint {
 			c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
 			return nil
 		}
@@ -77,12 +77,12 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	}
 	// Documents are compared, not ETags, so that a run of stranded writes to one record replays in order.
 	for i, op := range w.Ops {
-		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(parseRecord(before[i]).document, documentBefore(w, i))) {
+		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(c.unpack(parseRecord(before[i]).packed), c.documentBefore(w, i))) {
 			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
 		}
 	}
 	c.write(&shardpb.Entry{
-		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: key,
+		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: key, Fingerprint: w.Fingerprint,
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor}},
 	}, before)
 	return nil

@@ -32,6 +32,9 @@ type Shard struct {
 	tenants tenants
 	applied *change // between Apply and Applied
 
+	dictionaries sync.Map
+	trainer      trainer
+
 	pending      map[uint64]func(Result)
 	lastProposal uint64
 
@@ -103,6 +106,9 @@ func (s *Shard) Owner(tenant string) (pb.Region, uint64) {
 func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 	s.requests.Add(1)
 	s.lastProposal++
+	if commit := c.GetCommit(); commit != nil {
+		c = &shardpb.Command{Body: &shardpb.Command_Commit{Commit: s.pack(commit)}, Fingerprint: fingerprint(commit.Ops)}
+	}
 	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
 	if err := s.group.Propose(encode(c)); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
@@ -137,7 +143,9 @@ func (s *Shard) Load() error {
 	return nil
 }
 
-func (s *Shard) source(from pebble.Reader) *source { return &source{keys: s.keys, from: from} }
+func (s *Shard) source(from pebble.Reader) *source {
+	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
+}
 
 func (s *Shard) Changed(status replica.Status) {
 	was := s.status

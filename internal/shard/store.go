@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,8 +12,9 @@ import (
 // that a caller can do its work and check once, before anything comes of it.
 type source struct {
 	keys
-	from pebble.Reader
-	err  error
+	from         pebble.Reader
+	dictionaries *sync.Map // the shard's, by ID, as they are needed
+	err          error
 }
 
 func (s *source) check(err error) {

@@ -113,7 +113,10 @@ type Command struct {
 	//	*Command_UndoStep
 	//	*Command_Salvage
 	//	*Command_Seed
-	Body          isCommand_Body `protobuf_oneof:"body"`
+	//	*Command_Dictionary
+	Body isCommand_Body `protobuf_oneof:"body"`
+	// Of a commit's operations, before they were packed.
+	Fingerprint   uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,11 +280,28 @@ func (x *Command) GetSeed() *Seed {
 	return nil
 }
 
+func (x *Command) GetDictionary() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Dictionary); ok {
+			return x.Dictionary
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
 
 type Command_Commit struct {
+	// Its documents are packed.
 	Commit *homeportv1.CommitRequest `protobuf:"bytes,3,opt,name=commit,proto3,oneof"`
 }
 
@@ -329,6 +349,11 @@ type Command_Seed struct {
 	Seed *Seed `protobuf:"bytes,14,opt,name=seed,proto3,oneof"`
 }
 
+type Command_Dictionary struct {
+	// To pack documents with from now on.
+	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -352,6 +377,8 @@ func (*Command_UndoStep) isCommand_Body() {}
 func (*Command_Salvage) isCommand_Body() {}
 
 func (*Command_Seed) isCommand_Body() {}
+
+func (*Command_Dictionary) isCommand_Body() {}
 
 type Create struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,11 +1111,15 @@ type Entry struct {
 	Kind   Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=homeport.shard.Kind" json:"kind,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Of a write.
-	Tenant         string           `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Epoch          uint64           `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq            uint64           `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq    uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	// Their documents are packed.
 	Ops            []*homeportv1.Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
 	IdempotencyKey string           `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Fingerprint    uint64           `protobuf:"fixed64,16,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Those that this entry is the first of its log to need.
+	Dictionaries [][]byte `protobuf:"bytes,17,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
 	Undo        *Undo         `protobuf:"bytes,8,opt,name=undo,proto3" json:"undo,omitempty"`
 	Handovers   []*Handover   `protobuf:"bytes,9,rep,name=handovers,proto3" json:"handovers,omitempty"`
@@ -1181,6 +1212,20 @@ func (x *Entry) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *Entry) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Entry) GetDictionaries() [][]byte {
+	if x != nil {
+		return x.Dictionaries
+	}
+	return nil
 }
 
 func (x *Entry) GetUndo() *Undo {
@@ -1698,9 +1743,12 @@ type State struct {
 	Snapshot    uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	NextPiece   uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
-	OwedBytes     uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// What the leader packs with, and the last few that the outbox has carried.
+	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -1843,6 +1891,20 @@ func (x *State) GetOwedBytes() uint64 {
 		return x.OwedBytes
 	}
 	return 0
+}
+
+func (x *State) GetDictionary() uint32 {
+	if x != nil {
+		return x.Dictionary
+	}
+	return 0
+}
+
+func (x *State) GetSentDictionaries() []uint32 {
+	if x != nil {
+		return x.SentDictionaries
+	}
+	return nil
 }
 
 type TakeoverRecord struct {
@@ -2045,7 +2107,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a\"internal/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\x8b\x05\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a\"internal/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xcf\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2061,7 +2123,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\btakeover\x18\v \x01(\v2\x18.homeport.shard.TakeoverH\x00R\btakeover\x127\n" +
 	"\tundo_step\x18\f \x01(\v2\x18.homeport.shard.UndoStepH\x00R\bundoStep\x123\n" +
 	"\asalvage\x18\r \x01(\v2\x17.homeport.shard.SalvageH\x00R\asalvage\x12*\n" +
-	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seedB\x06\n" +
+	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12 \n" +
+	"\n" +
+	"dictionary\x18\x10 \x01(\fH\x00R\n" +
+	"dictionary\x12 \n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprintB\x06\n" +
 	"\x04body\"n\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
@@ -2116,7 +2182,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\x83\x04\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xc9\x04\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -2124,7 +2190,9 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12!\n" +
 	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
-	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12(\n" +
+	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12 \n" +
+	"\vfingerprint\x18\x10 \x01(\x06R\vfingerprint\x12\"\n" +
+	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12(\n" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
 	"\vresolutions\x18\n" +
@@ -2170,7 +2238,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xf6\x04\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xc3\x05\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2192,7 +2260,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\"\x9c\x01\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12\x1e\n" +
+	"\n" +
+	"dictionary\x18\x1e \x01(\aR\n" +
+	"dictionary\x12+\n" +
+	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionaries\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -2336,6 +2408,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_UndoStep)(nil),
 		(*Command_Salvage)(nil),
 		(*Command_Seed)(nil),
+		(*Command_Dictionary)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
