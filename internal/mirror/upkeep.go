@@ -75,6 +75,6 @@ func (s *stream) tick() {
 		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(s.mirror.copies, 1))
 	}
 	if s.grown = 0; s.shard.Retains() || tick.LagMs != s.shard.State().LagMs {
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Tick{Tick: tick}})
+		s.propose(s.shard.Tick(tick, s.mirror.copies))
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 2
+const diskFormat = 3
 
 // What the data folder holds.
 const (

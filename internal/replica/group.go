@@ -53,6 +53,9 @@ func (g *Group) Status() Status { return g.status }
 // Store returns the store that all copies share. Safe from any goroutine.
 func (g *Group) Store() *pebble.DB { return g.host.store.db }
 
+// Pressure is the host's. Safe from any goroutine.
+func (g *Group) Pressure() Pressure { return g.host.Pressure() }
+
 func (h *Host) openGroup(c storedCopy) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.suspect()

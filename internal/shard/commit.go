@@ -16,8 +16,8 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
-	if first := c.findReceipt(c.state, r.Tenant, r.IdempotencyKey); first != nil {
-		if first.Fingerprint != fingerprint {
+	if first := c.findReceipt(r.Tenant, r.IdempotencyKey); first != nil {
+		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
 		return c.answer(r.Tenant, first)
@@ -47,7 +47,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	}
 	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before)
 	t = c.tenants.current(r.Tenant)
-	return c.answer(r.Tenant, &shardpb.Receipt{Origin: c.here, Offset: offset, Epoch: t.epoch, Seq: t.seq})
+	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
 
 // overwritten returns the stored records that the operations would replace.
@@ -98,8 +98,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
-		receipt := &shardpb.Receipt{Fingerprint: e.Fingerprint, Origin: origin, Offset: offset, Epoch: e.Epoch, Seq: e.Seq}
-		c.set(c.receipt(c.state.ReceiptGeneration, hashKey(e.Tenant, e.IdempotencyKey)), encode(receipt))
+		c.keepReceipt(e.Tenant, e.IdempotencyKey, receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
 	}
 }
 
@@ -110,10 +109,7 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	if e.IdempotencyKey != "" {
-		h := hashKey(e.Tenant, e.IdempotencyKey)
-		for _, generation := range liveGenerations(c.state) {
-			c.delete(c.receipt(generation, h))
-		}
+		c.dropReceipt(e.Tenant, e.IdempotencyKey)
 	}
 }
 
@@ -126,44 +122,18 @@ func (c *change) setRecord(tenant, key string, stored []byte) {
 	}
 }
 
-func (c *change) answer(tenant string, r *shardpb.Receipt) (answer Result) {
+func (c *change) answer(tenant string, r *receipt) (answer Result) {
 	if !c.awaited {
 		return answer
 	}
-	p := c.account.Position(r.Origin, r.Offset)
+	p := c.account.Position(r.origin, r.offset)
 	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
-		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.Epoch, Seq: r.Seq,
+		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq,
 	}}}
-	if r.Origin == c.here {
-		answer.Offset = r.Offset
+	if r.origin == c.here {
+		answer.Offset = r.offset
 	}
 	return answer
-}
-
-// Remembers reports whether a write with this idempotency key has been applied here.
-func (s *Shard) Remembers(tenant, key string) bool {
-	return s.source(s.group.Store()).findReceipt(s.state, tenant, key) != nil
-}
-
-func (s *source) findReceipt(state *shardpb.State, tenant, key string) *shardpb.Receipt {
-	if key == "" {
-		return nil
-	}
-	h := hashKey(tenant, key)
-	for _, generation := range liveGenerations(state) {
-		if stored := s.get(s.receipt(generation, h)); stored != nil {
-			receipt := &shardpb.Receipt{}
-			s.check(receipt.UnmarshalVT(stored))
-			return receipt
-		}
-	}
-	return nil
-}
-
-// liveGenerations returns the generations that hold receipts, newest first.
-func liveGenerations(state *shardpb.State) []uint32 {
-	g := state.ReceiptGeneration
-	return []uint32{g, g - 1}[:min(g+1, 2)]
 }
 
 // fingerprint tells a repeat of a write from another write under the same key. Conditions are left

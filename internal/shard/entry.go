@@ -38,6 +38,9 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 		c.restated = true
 	}
 	c.set(c.entry(origin, log.End), raw)
+	if c.shard.status.Leading {
+		c.shard.logged += uint64(len(raw))
+	}
 	return log.End
 }
 

@@ -17,7 +17,7 @@ type table byte
 const (
 	tableDictionaries table = 'd' // ID: dictionary
 	tableHistory      table = 'h' // tenant: its latest epochs
-	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: Receipt
+	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
 	tableLog          table = 'l' // origin, offset: Entry
 	tableRecords      table = 'r' // tenant, 0, key: record
 	tableState        table = 's' // State
@@ -65,12 +65,12 @@ func (k keys) twins(h keyHash) []byte  { return append(k.start(tableTwins, len(h
 func (k keys) item(name []byte) []byte { return append(k.start(tableLedger, len(name)), name...) }
 
 // keyHash stands for a tenant's idempotency key. It is cryptographic because tenants choose the keys.
-type keyHash [16]byte
+type keyHash [12]byte
 
 func hashKey(tenant, key string) keyHash {
 	var buffer [128]byte
 	sum := sha256.Sum256(append(append(append(buffer[:0], tenant...), 0), key...))
-	return keyHash(sum[:16])
+	return keyHash(sum[:len(keyHash{})])
 }
 
 // past returns a key after every key that is the given one followed by text.

@@ -157,11 +157,15 @@ func (c *change) seed(s *shardpb.Seed) Result {
 		a.UndoFloor, a.SalvagedAt = 0, 0
 		state.Dictionary, state.SentDictionaries = 0, nil
 		state.Snapshot, state.Common, state.InboxCommon, state.StrandedOpen = s.Snapshot, 0, 0, 0
+		c.shard.sieve = &sieve{}
 		c.reloadTenants()
 	}
 	state.NextPiece = s.Piece + 1
 	for i, key := range s.Keys {
 		c.set(slices.Concat(c.keys, key), s.Values[i])
+		if rest, ok := bytes.CutPrefix(key, []byte{byte(tableReceipts)}); ok {
+			c.shard.sieve.addKey(rest)
+		}
 	}
 	if s.State != nil {
 		c.adopt(s.State.CloneVT())

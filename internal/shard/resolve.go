@@ -61,8 +61,8 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	if key == "" {
 		key = ownKey
 	}
-	if first := c.findReceipt(c.state, w.Tenant, key); first != nil {
-		if first.Fingerprint == w.Fingerprint {
+	if first := c.findReceipt(w.Tenant, key); first != nil {
+		if first.fingerprint == w.Fingerprint {
 			c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
 			return nil
 		}

@@ -1,16 +1,12 @@
 package shard
 
 import (
-	"time"
+	"math"
 
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
-
-// generationAge is how long receipts go into one generation. They are dropped when the next one ends,
-// so each is kept for one to two of these. The margin is for a leader whose clock runs fast.
-const generationAge = time.Hour + 2*time.Minute
 
 // tick ages the shard and drops what has outlived its use. A shard's age is the sum of what its
 // leaders' monotonic clocks saw, which errs only toward keeping things, whatever the calendar does.
@@ -22,8 +18,14 @@ func (c *change) tick(t *shardpb.Tick) {
 	c.restated = true
 	state.AgeMs += t.ElapsedMs
 	state.LagMs = t.LagMs
-	state.Milestones = append(state.Milestones, &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End})
-	expired := func(m *shardpb.Milestone) bool { return m.AgeMs+t.RetentionMs <= state.AgeMs }
+	logged := t.LoggedBytes
+	if n := len(state.Milestones); n > 0 {
+		logged += state.Milestones[n-1].LoggedBytes
+	}
+	state.Milestones = append(state.Milestones, &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: logged})
+	expired := func(m *shardpb.Milestone) bool {
+		return m.AgeMs+t.RetentionMs <= state.AgeMs || logged-m.LoggedBytes > t.WindowBytes
+	}
 	for len(state.Milestones) > 1 && expired(state.Milestones[1]) {
 		state.Milestones = state.Milestones[1:]
 	}
@@ -44,9 +46,7 @@ func (c *change) tick(t *shardpb.Tick) {
 
 	// While a region is deposed its stranded writes are yet to be matched with their retries.
 	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !a.CutOpen() && !a.CatchingUp() {
-		c.deleteRange(c.start(tableReceipts, 0), c.receipt(state.ReceiptGeneration, keyHash{}))
-		state.ReceiptGeneration++
-		state.GenerationBeganMs = state.AgeMs
+		c.nextGeneration()
 	}
 }
 
@@ -63,6 +63,17 @@ func (c *change) trim(origin pb.Region, through uint64) {
 		c.deleteRange(c.entry(origin, log.Trimmed+1), c.entry(origin, through+1))
 		log.Trimmed = through
 	}
+}
+
+// Tick makes a command of a tick, adding the replay window's bound. A node's copies share a sixteenth
+// of its disk, so that a bulk load cannot fill it with entries that both regions already have.
+func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
+	t.LoggedBytes, s.logged = s.logged, 0
+	t.WindowBytes = math.MaxUint64
+	if disk := s.group.Pressure().DiskTotal; disk > 0 {
+		t.WindowBytes = disk / 16 / uint64(max(copies, 1))
+	}
+	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
 
 // Retains reports whether either log has entries, which ticks will in time trim.

@@ -32,6 +32,9 @@ type Shard struct {
 	tenants tenants
 	applied *change // between Apply and Applied
 
+	sieve  *sieve
+	logged uint64 // bytes, since it last proposed a tick
+
 	dictionaries sync.Map
 	trainer      trainer
 
@@ -136,6 +139,7 @@ func (s *Shard) Load() error {
 		})
 	}
 	s.tenants.reload(src, s.ID, s.region)
+	s.loadSieve()
 	s.publish()
 	if src.err != nil {
 		return fmt.Errorf("loading shard %d: %w", s.ID, src.err)

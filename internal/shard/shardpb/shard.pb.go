@@ -665,9 +665,12 @@ type Tick struct {
 	// How far the other region has the outbox.
 	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
-	OwedBytes     uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
-	BudgetBytes   uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	LagMs         uint64 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	LagMs       uint64 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// What both logs grew by meanwhile, and how much the replay window may hold.
+	LoggedBytes   uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	WindowBytes   uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +750,20 @@ func (x *Tick) GetBudgetBytes() uint64 {
 func (x *Tick) GetLagMs() uint64 {
 	if x != nil {
 		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Tick) GetLoggedBytes() uint64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+func (x *Tick) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
 	}
 	return 0
 }
@@ -1640,83 +1657,6 @@ func (x *Twins) GetItems() [][]byte {
 	return nil
 }
 
-// Receipt remembers the answer to an idempotency key.
-type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Origin        homeportv1.Region      `protobuf:"varint,2,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seq           uint64                 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Receipt) Reset() {
-	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Receipt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Receipt) ProtoMessage() {}
-
-func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Receipt) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *Receipt) GetOrigin() homeportv1.Region {
-	if x != nil {
-		return x.Origin
-	}
-	return homeportv1.Region(0)
-}
-
-func (x *Receipt) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Receipt) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Receipt) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
 // State is all of a shard that is not per tenant or per entry. The ends of its logs are stored only
 // now and then; the last entries' keys have the truth.
 type State struct {
@@ -1753,7 +1693,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1705,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1718,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -1920,7 +1860,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1872,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1885,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -1994,7 +1934,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +1946,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +1959,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2044,17 +1984,19 @@ func (x *OrderRecord) GetOffset() uint64 {
 }
 
 type Milestone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AgeMs         uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	OutboxEnd     uint64                 `protobuf:"varint,2,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
-	InboxEnd      uint64                 `protobuf:"varint,3,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AgeMs     uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	OutboxEnd uint64                 `protobuf:"varint,2,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
+	InboxEnd  uint64                 `protobuf:"varint,3,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
+	// The sum of all ticks' logged bytes.
+	LoggedBytes   uint64 `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2008,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2021,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2099,6 +2041,13 @@ func (x *Milestone) GetOutboxEnd() uint64 {
 func (x *Milestone) GetInboxEnd() uint64 {
 	if x != nil {
 		return x.InboxEnd
+	}
+	return 0
+}
+
+func (x *Milestone) GetLoggedBytes() uint64 {
+	if x != nil {
+		return x.LoggedBytes
 	}
 	return 0
 }
@@ -2149,7 +2098,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xd3\x01\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\x99\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2159,7 +2108,9 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
 	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12\x15\n" +
-	"\x06lag_ms\x18\a \x01(\x04R\x05lagMs\"K\n" +
+	"\x06lag_ms\x18\a \x01(\x04R\x05lagMs\x12!\n" +
+	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
+	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\"K\n" +
 	"\x04Meet\x12/\n" +
 	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\")\n" +
@@ -2232,13 +2183,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"\x1d\n" +
 	"\x05Twins\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x98\x01\n" +
-	"\aReceipt\x12 \n" +
-	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12+\n" +
-	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\xc3\x05\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xc3\x05\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2274,12 +2219,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"^\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x81\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
 	"outbox_end\x18\x02 \x01(\x04R\toutboxEnd\x12\x1b\n" +
-	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd*\xa5\x01\n" +
+	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
+	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes*\xa5\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -2306,7 +2252,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
@@ -2327,21 +2273,20 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolution)(nil),                // 16: homeport.shard.Resolution
 	(*Item)(nil),                      // 17: homeport.shard.Item
 	(*Twins)(nil),                     // 18: homeport.shard.Twins
-	(*Receipt)(nil),                   // 19: homeport.shard.Receipt
-	(*State)(nil),                     // 20: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 21: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 22: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 23: homeport.shard.Milestone
-	(*homeportv1.CommitRequest)(nil),  // 24: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 25: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 26: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 27: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 28: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 29: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 30: homeport.v1.StrandedState
+	(*State)(nil),                     // 19: homeport.shard.State
+	(*TakeoverRecord)(nil),            // 20: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),               // 21: homeport.shard.OrderRecord
+	(*Milestone)(nil),                 // 22: homeport.shard.Milestone
+	(*homeportv1.CommitRequest)(nil),  // 23: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 24: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 25: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 26: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 27: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 28: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 29: homeport.v1.StrandedState
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	24, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	23, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	5,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	2,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	3,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -2353,41 +2298,40 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	10, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
 	11, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	12, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	25, // 12: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	25, // 13: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	26, // 14: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	25, // 15: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	27, // 16: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	24, // 12: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	24, // 13: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	25, // 14: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	24, // 15: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	26, // 16: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
 	13, // 17: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	25, // 18: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	20, // 19: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	24, // 18: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	19, // 19: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	0,  // 20: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	28, // 21: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	27, // 21: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	14, // 22: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	15, // 23: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	16, // 24: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	29, // 25: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	25, // 26: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	25, // 27: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	25, // 28: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	25, // 29: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	25, // 30: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	30, // 31: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	28, // 25: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	24, // 26: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	24, // 27: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	24, // 28: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	24, // 29: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	24, // 30: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	29, // 31: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	13, // 32: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	25, // 33: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	30, // 34: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	25, // 35: homeport.shard.Receipt.origin:type_name -> homeport.v1.Region
-	27, // 36: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	21, // 37: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	22, // 38: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	23, // 39: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	29, // 40: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	29, // 41: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 33: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	29, // 34: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	26, // 35: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	20, // 36: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	21, // 37: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	22, // 38: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	28, // 39: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	28, // 40: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2416,7 +2360,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

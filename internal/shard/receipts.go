@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Receipts are stored by generation, so that the oldest go in one range deletion, and compaction only
+// rewrites the newest. Each is kept for at least four whole generations: an hour, and a margin for a
+// leader whose clock runs fast.
+const (
+	generationAge   = 15*time.Minute + 30*time.Second
+	liveGenerations = 5
+)
+
+// receipt remembers the answer to an idempotency key.
+type receipt struct {
+	fingerprint        uint64
+	origin             pb.Region
+	offset, epoch, seq uint64
+}
+
+func (r receipt) appendTo(b []byte) []byte {
+	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
+}
+
+func parseReceipt(b []byte) *receipt {
+	if len(b) < 9 {
+		return nil
+	}
+	r := &receipt{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
+	uvarints(b[9:], &r.offset, &r.epoch, &r.seq)
+	return r
+}
+
+// Remembers reports whether a write with this idempotency key has been applied here.
+func (s *Shard) Remembers(tenant, key string) bool {
+	return s.findReceipt(s.source(s.group.Store()), tenant, key) != nil
+}
+
+func (c *change) findReceipt(tenant, key string) *receipt {
+	return c.shard.findReceipt(&c.source, tenant, key)
+}
+
+func (s *Shard) findReceipt(in *source, tenant, key string) *receipt {
+	if key == "" {
+		return nil
+	}
+	h := hashKey(tenant, key)
+	for generation := range s.mayHoldReceipt(h) {
+		if r := parseReceipt(in.get(s.keys.receipt(generation, h))); r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// mayHoldReceipt yields the generations that are worth looking in, newest first. Nearly every key is
+// new, and then there are none.
+func (s *Shard) mayHoldReceipt(h keyHash) func(yield func(uint32) bool) {
+	return func(yield func(uint32) bool) {
+		newest := s.state.ReceiptGeneration
+		for back := range min(newest+1, liveGenerations) {
+			if s.sieve.mayHold(newest-back, h) && !yield(newest-back) {
+				return
+			}
+		}
+	}
+}
+
+func (c *change) keepReceipt(tenant, key string, r receipt) {
+	h := hashKey(tenant, key)
+	c.scratch = r.appendTo(c.scratch[:0])
+	c.set(c.receipt(c.state.ReceiptGeneration, h), c.scratch)
+	c.shard.sieve.add(c.state.ReceiptGeneration, h)
+}
+
+func (c *change) dropReceipt(tenant, key string) {
+	h := hashKey(tenant, key)
+	for generation := range c.shard.mayHoldReceipt(h) {
+		c.delete(c.receipt(generation, h))
+	}
+}
+
+// nextGeneration begins one, and drops the oldest.
+func (c *change) nextGeneration() {
+	c.state.ReceiptGeneration++
+	c.state.GenerationBeganMs = c.state.AgeMs
+	if newest := c.state.ReceiptGeneration; newest >= liveGenerations {
+		oldest := newest - liveGenerations + 1
+		c.deleteRange(c.start(tableReceipts, 0), c.receipt(oldest, keyHash{}))
+		c.shard.sieve.dropBefore(oldest)
+	}
+}
+
+// loadSieve sifts the stored receipts off the loop. Until that is done, every key is looked up.
+func (s *Shard) loadSieve() {
+	live := &sieve{partial: true}
+	s.sieve = live
+	stored := &sieve{}
+	src := s.source(s.group.Store())
+	s.m.Go(func() {
+		start, end := s.keys.table(tableReceipts)
+		src.scan(start, end, func(key, _ []byte) bool {
+			stored.addKey(s.keys.rest(key))
+			return true
+		})
+	}, func() {
+		if src.err == nil {
+			live.complete(stored)
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// At four keys to a word, with five bits each, about one new key in 200 gets through a full filter.
+	keysPerWord   = 4
+	bitsPerKey    = 5
+	firstWords    = 1 << 7
+	mostWords     = 1 << 18
+	filterGrowsBy = 4
+)
+
+// sieve knows, in two to four bytes of memory each, which receipts a shard certainly does not have.
+// It only ever spares a lookup that would have found nothing, so copies may differ in what it lets through.
+type sieve struct {
+	partial bool // it lacks receipts that were stored before it was made
+	filters []*filter
+}
+
+// filter is a Bloom filter of one generation's keys, with each key's bits in one word. How many keys
+// a generation will have is not known, so a full filter is followed by a larger one.
+type filter struct {
+	generation uint32
+	words      []uint64
+	keys       int
+}
+
+// place returns a key's word and bits. The key is a hash already.
+func (f *filter) place(h keyHash) (word *uint64, bits uint64) {
+	pick := binary.LittleEndian.Uint32(h[4:])
+	for range bitsPerKey {
+		bits, pick = bits|1<<(pick%64), pick/64
+	}
+	return &f.words[int(binary.LittleEndian.Uint32(h[8:]))%len(f.words)], bits
+}
+
+func (s *sieve) mayHold(generation uint32, h keyHash) bool {
+	return s.partial || slices.ContainsFunc(s.filters, func(f *filter) bool {
+		if f.generation != generation {
+			return false
+		}
+		word, bits := f.place(h)
+		return *word&bits == bits
+	})
+}
+
+func (s *sieve) add(generation uint32, h keyHash) {
+	f := &filter{}
+	if n := len(s.filters); n > 0 && s.filters[n-1].generation == generation {
+		f = s.filters[n-1]
+	}
+	if f.keys >= keysPerWord*len(f.words) {
+		f = &filter{generation: generation, words: make([]uint64, min(max(filterGrowsBy*len(f.words), firstWords), mostWords))}
+		s.filters = append(s.filters, f)
+	}
+	word, bits := f.place(h)
+	*word |= bits
+	f.keys++
+}
+
+// addKey takes what follows the table in a receipt's key.
+func (s *sieve) addKey(key []byte) {
+	if len(key) == 4+len(keyHash{}) {
+		s.add(binary.BigEndian.Uint32(key), keyHash(key[4:]))
+	}
+}
+
+func (s *sieve) complete(stored *sieve) {
+	s.filters, s.partial = append(stored.filters, s.filters...), false
+}
+
+func (s *sieve) dropBefore(generation uint32) {
+	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return f.generation < generation })
+}
