@@ -133,11 +133,15 @@ func (c *clients) start() {
 			if !c.working {
 				return
 			}
-			c.record(c.send(region, c.market.Next(region), c.market.Learn))
+			c.buy(region)
 			w.After(w.Between(0, pick(w.Rand, time.Millisecond, 4*c.r.requestGap)), next)
 		}
 		next()
 	}
+}
+
+func (c *clients) buy(region pb.Region) {
+	c.record(c.send(region, c.market.Next(region), c.market.Learn))
 }
 
 func (c *clients) stop() { c.working = false }

@@ -72,7 +72,13 @@ func (r *run) schedule(at time.Duration, kind faultKind) {
 	f.victim = pick(f.rand, r.nodes[f.region]...)
 	// Too short to notice, about an election, about a lease, or enough for a takeover.
 	f.lasts = between(f.rand, 0, pick(f.rand, 300*time.Millisecond, 3*time.Second, 8*time.Second, 16*time.Second))
-	r.later(at, func() { kind.inject(f) })
+	r.later(at, func() {
+		// A write is in flight for only a millisecond or two, so left to chance few faults would strike one.
+		for range 8 {
+			r.clients.buy(f.region)
+		}
+		r.later(r.world.Between(0, 2*time.Millisecond), func() { kind.inject(f) })
+	})
 }
 
 // note records the fault, as lasting its length.
