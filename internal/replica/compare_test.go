@@ -126,6 +126,26 @@ func TestVouchingGoesOnWithoutTheThird(t *testing.T) {
 	c.settle()
 }
 
+func TestVouchingKeepsAVoterThatJoinedWhileTheCopyWasAway(t *testing.T) {
+	c := running(t, 4, 1)
+	c.settle()
+	a, b := c.node("a"), c.node("b")
+	c.kill(b)
+	c.place(0, "a", "b", "d")
+	c.await("the move", 10*time.Second, func() bool { return len(c.node("c").host.Copies()) == 0 })
+	c.write(3)
+	c.kill(a)
+
+	// Only d has those writes. All that b knows is a, which is gone, and c, which has no copy.
+	c.placements[0] = []string{"a", "b", "c"}
+	c.start(b)
+	c.Run(2 * time.Second)
+	b.host.VouchDisks()
+	c.write(1)
+	c.place(0, "b", "c", "d")
+	c.settle()
+}
+
 func TestADeposedLeaderCannotCommitWithAnOldDisk(t *testing.T) {
 	c := running(t, 3, 1)
 	c.settle()

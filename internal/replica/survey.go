@@ -18,7 +18,7 @@ type survey struct {
 }
 
 func (g *Group) survey() survey {
-	copies := g.accounts(g.placement)
+	copies := g.accounts(union(g.placement, g.newcomers()))
 	if !slices.ContainsFunc(copies, func(r *replicapb.Report) bool { return r.LastIndex != 0 }) {
 		// Nobody that this copy knows of holds anything, but somebody who knows of it may.
 		copies = g.accounts(slices.Sorted(maps.Keys(g.reports)))
@@ -45,6 +45,23 @@ func (g *Group) survey() survey {
 		}
 	}
 	return s
+}
+
+// newcomers returns the nodes that count this copy as a voter, in a later roster of the same lineage.
+// Ordinarily it hears of them from the voters that it knows. But on an operator's word it may go on
+// without those, and would then erase the only copy that has what was committed since.
+func (g *Group) newcomers() (nodes []string) {
+	if !g.vouched && g.host.now >= g.host.vouchedUntil {
+		return nil
+	}
+	own := g.report()
+	for _, node := range slices.Sorted(maps.Keys(g.reports)) {
+		if r := g.answer(node); r != nil && r.Roster.GetIndex() > own.Roster.GetIndex() &&
+			slices.Contains(r.Roster.Voters, g.host.name) && holdsMark(r, lastMark(own.Lineage)) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // accounts returns this copy's own report, the answers of some nodes, and those of every voter that
