@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/mirror"
 	"tidewell.dev/homeport/internal/replica"
 	"tidewell.dev/homeport/internal/router"
+	"tidewell.dev/homeport/internal/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,6 +24,9 @@ const (
 	DefaultLogRetention   = 5 * time.Minute
 	DefaultLogBudgetBytes = 4 << 30
 )
+
+// mostCacheBytes holds two million ordinary records.
+const mostCacheBytes = 512 << 20
 
 // Config is what the parts of a node are told. Each field is described where it is used.
 type Config struct {
@@ -63,9 +67,10 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link := mirror.New(m, d, l, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 	})
-	r := router.New(m, c.Shards, router.Parts{Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic})
+	cacheBytes := min(c.MemoryBytes/6, mostCacheBytes)
+	r := router.New(m, c.Shards, router.Parts{Directory: d, Lease: l, Mirror: link, Cache: shard.NewCache(cacheBytes), Traffic: c.Traffic})
 	host, err := replica.Open(m, replica.Config{
-		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, MemoryBytes: c.MemoryBytes, Resolve: d.Resolve,
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, MemoryBytes: c.MemoryBytes - cacheBytes, Resolve: d.Resolve,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

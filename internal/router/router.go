@@ -27,6 +27,7 @@ type Parts struct {
 	Directory *directory.Service
 	Lease     lease.Holder
 	Mirror    *mirror.Mirror
+	Cache     *shard.Cache
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
 }
@@ -67,7 +68,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
-	s := shard.New(r.m, g, r)
+	s := shard.New(r.m, g, r, r.Cache)
 	r.shards[s.ID].Store(s)
 	r.Mirror.Opened()
 	return s

@@ -20,6 +20,7 @@ type change struct {
 	account *ownership.Account
 	tenants *tenants
 	here    pb.Region
+	realm   realm
 
 	// Of the command being applied.
 	unixMs  int64
@@ -28,6 +29,7 @@ type change struct {
 	restated    bool // the state changed, beyond the ends of the logs
 	interrupted bool // the records were, at some point, unfit to show
 	drafts      []*tenant
+	replaced    []replaced
 	appended    [][]byte
 	results     []result
 	scratch     []byte
@@ -40,6 +42,7 @@ type result struct {
 
 func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 	c := &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
 		if e.Restart != nil {
 			c.restart(*e.Restart)
@@ -50,6 +53,7 @@ func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 		c.announceRestart()
 	}
 	c.finish()
+	c.uncache()
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 	}
@@ -61,6 +65,7 @@ func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 func (s *Shard) Applied() {
 	c := s.applied
 	s.applied = nil
+	c.recache()
 	for _, t := range c.drafts {
 		t.behind.Store(t.ahead.Load())
 	}

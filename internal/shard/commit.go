@@ -54,7 +54,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 func (c *change) overwritten(tenant string, ops []*pb.Op) ([][]byte, *pb.Error) {
 	before, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		before[i] = c.get(c.record(tenant, op.Key))
+		before[i] = c.storedRecord(tenant, op.Key)
 		if size += packing.Size(parseRecord(before[i]).packed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
@@ -89,11 +89,11 @@ func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
 
 func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
-		c.scratch = c.scratch[:0]
+		var stored []byte
 		if len(op.Value) > 0 {
-			c.scratch = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch)
+			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(make([]byte, 0, 16+len(op.Value)))
 		}
-		c.setRecord(e.Tenant, op.Key, c.scratch)
+		c.setRecord(e.Tenant, op.Key, stored)
 	}
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
@@ -110,15 +110,6 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	if e.IdempotencyKey != "" {
 		c.dropReceipt(e.Tenant, e.IdempotencyKey)
-	}
-}
-
-// setRecord stores a record, or deletes it if stored is empty.
-func (c *change) setRecord(tenant, key string, stored []byte) {
-	if len(stored) == 0 {
-		c.delete(c.record(tenant, key))
-	} else {
-		c.set(c.record(tenant, key), stored)
 	}
 }
 

@@ -162,7 +162,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return e.Response()
 	}
 	key := r.record(q.Tenant, q.Key)
-	stored := r.get(key)
+	stored := r.storedRecord(key, t, shown)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
 		r.iterate(key, justPast(key), func(it *pebble.Iterator) {

@@ -26,6 +26,8 @@ type Shard struct {
 	observer Observer
 	region   pb.Region
 	keys     keys
+	cache    *Cache
+	copy     uint32 // tells it from the cache's other users
 
 	status  replica.Status
 	state   *shardpb.State
@@ -72,9 +74,9 @@ type Result struct {
 }
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer, cache *Cache) *Shard {
 	s := &Shard{
-		ID: uint32(group.ID()), m: m, group: group, observer: observer,
+		ID: uint32(group.ID()), m: m, group: group, observer: observer, cache: cache, copy: cache.copies.Add(1),
 		region: m.Self().Site.Region(), keys: group.ID().Prefix(),
 		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
 	}
