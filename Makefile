@@ -77,3 +77,13 @@ simulate: SEEDS ?= 1000
 simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestSeeds$$' -v \
 		-from $(FROM) -seeds $(SEEDS) $(if $(SEED),-seed $(SEED) -tenant '$(TENANT)')
+
+.PHONY: demo drill
+
+# Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
+demo: build
+	@scripts/demo
+
+# A cut, a region's death, its return, the ledger and the failback, in about a minute.
+drill: build
+	@scripts/drill

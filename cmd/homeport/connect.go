@@ -2,8 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"os"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,44 +18,155 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// connection is the flags of a command that talks to a running cluster.
-type connection struct {
-	cluster string
-	region  string
+// brief is how long a region may take before a command goes on without it.
+const brief = 5 * time.Second
+
+// session is one run of a command against a cluster.
+type session struct {
+	terminal
+	ctx context.Context
+	// client is pinned if --region was given.
+	client *client.Client
+	// regions are the one that --region names, or else all that the cluster's file has.
+	regions []pb.Region
 }
 
-func connectionFlags(command *cobra.Command) *connection {
-	c := new(connection)
-	flags := command.Flags()
-	flags.StringVar(&c.cluster, "cluster", cmp.Or(os.Getenv("HOMEPORT_CLUSTER"), ".homeport/cluster.json"),
-		"the file that says where the nodes are; HOMEPORT_CLUSTER sets the default")
-	flags.StringVar(&c.region, "region", "", "east or west")
-	return c
+// remote gives a command the flags that find a cluster, and runs it in a session.
+func remote(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
+	command.Flags().SortFlags = false
+	regionFlag(command, "region", "ask only this region")
+	command.Flags().Bool("json", false, "print JSON, one object a line")
+	command.Flags().String("cluster", cmp.Or(os.Getenv("HOMEPORT_CLUSTER"), ".homeport/cluster.json"),
+		"the `file` that says where the nodes are; HOMEPORT_CLUSTER sets the default")
+	check := command.Args
+	command.Args = func(command *cobra.Command, args []string) error {
+		if err := cmp.Or(check(command, args), command.ValidateRequiredFlags()); err != nil {
+			return misuse(command, err)
+		}
+		return nil
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		s, err := connect(command)
+		if err != nil {
+			return err
+		}
+		defer s.client.Close()
+		err = run(s, args)
+		return cmp.Or(err, s.flush())
+	}
+	return command
 }
 
-// open returns a client, which the caller closes, and the regions that the flags mean.
-func (c *connection) open() (*client.Client, []pb.Region, error) {
-	layout, err := local.Read(c.cluster)
+func connect(command *cobra.Command) (*session, error) {
+	flag := func(name string) string { return command.Flags().Lookup(name).Value.String() }
+	layout, err := local.Read(flag("cluster"))
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w; name the cluster's file with --cluster", err)
+		return nil, fmt.Errorf("%w\nName the cluster's file with --cluster or HOMEPORT_CLUSTER, or start one here with `homeport local up --detach`", err)
 	}
 	tls, err := layout.TLS()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	var regions []pb.Region
+	s := &session{ctx: command.Context(), terminal: newTerminal(command, flag("json") == "true")}
 	seeds := map[pb.Region][]string{}
 	for _, region := range []pb.Region{pb.East, pb.West} {
 		for _, node := range layout.Regions[region.Name()] {
-			seeds[region] = append(seeds[region], node.GRPC)
+			if only := flag("region"); only == "" || only == region.Name() {
+				seeds[region] = append(seeds[region], node.GRPC)
+			}
 		}
-		if len(seeds[region]) > 0 && (c.region == "" || c.region == region.Name()) {
-			regions = append(regions, region)
+		if len(seeds[region]) > 0 {
+			s.regions = append(s.regions, region)
 		}
 	}
-	if len(regions) == 0 {
-		return nil, nil, fmt.Errorf("%s lists no node in a region %q", c.cluster, c.region)
+	if len(s.regions) == 0 {
+		return nil, fmt.Errorf("%s lists no node in %s", flag("cluster"), flag("region"))
 	}
-	opened, err := client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Local: regions[0], Token: layout.Token, TLS: tls})
-	return opened, regions, err
+	if err := knock(s.ctx, slices.Concat(seeds[pb.East], seeds[pb.West])); err != nil {
+		return nil, fmt.Errorf("cannot reach any node of %s: %w\nCheck that they run, and that %s has their addresses", cmp.Or(flag("region"), "either region"), err, flag("cluster"))
+	}
+	token := cmp.Or(os.Getenv("HOMEPORT_TOKEN"), layout.Token)
+	if s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls}); err != nil {
+		return nil, err
+	}
+	if len(s.regions) == 1 {
+		s.client = s.client.In(s.regions[0])
+	}
+	return s, nil
+}
+
+// knock succeeds once any address takes a connection. The client would wait out a cluster that is
+// down, which suits a program but not a person.
+func knock(ctx context.Context, addresses []string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, brief)
+	defer cancel()
+	answers := make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err == nil {
+				connection.Close()
+			}
+			answers <- err
+		}()
+	}
+	for range addresses {
+		if err = <-answers; err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// pause reports false if the command was interrupted meanwhile.
+func (s *session) pause(d time.Duration) bool {
+	select {
+	case <-s.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// answer is what one region said, or why it did not.
+type answer[T any] struct {
+	region pb.Region
+	value  T
+	err    error
+}
+
+// askEach asks the regions side by side and briefly, so that a dead one does not hide the other.
+func askEach[T any](s *session, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
+	ctx, cancel := context.WithTimeout(s.ctx, brief)
+	defer cancel()
+	answers := make([]answer[T], len(s.regions))
+	var asking sync.WaitGroup
+	for i, region := range s.regions {
+		asking.Go(func() {
+			value, err := ask(s.client.In(region), ctx)
+			answers[i] = answer[T]{region, value, err}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func failures[T any](answers []answer[T]) (err error) {
+	for _, a := range answers {
+		if a.err != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", a.region.Name(), a.err))
+		}
+	}
+	return err
+}
+
+// either returns the client of a region that answers, for requests that would not try the other by themselves.
+func (s *session) either() (*client.Client, error) {
+	answers := askEach(s, (*client.Client).Routes)
+	for _, a := range answers {
+		if a.err == nil {
+			return s.client.In(a.region), nil
+		}
+	}
+	return nil, failures(answers)
 }

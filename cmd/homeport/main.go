@@ -17,6 +17,9 @@ func main() {
 
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "homeport:", err)
+		if advice := advise(err); advice != "" {
+			fmt.Fprintln(os.Stderr, advice)
+		}
 		os.Exit(1)
 	}
 }

@@ -1,13 +1,25 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
 
 func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false // they are listed in the order that one needs them
 	root := &cobra.Command{
 		Use:   "homeport",
 		Short: "Two-region replication with one writer for each tenant",
 		Long: `Homeport keeps every tenant's records in two regions. One region owns a tenant and takes its
-writes; both serve its reads; ownership moves on request, or when a region dies.`,
+writes; both serve its reads; ownership moves on request, or when a region dies.
+
+In an incident, start with "homeport status": it says what is wrong and what to do next.`,
+		Example: `  homeport local up --detach
+  homeport tenant create acme --home east
+  homeport put acme order-1 '{"crates": 12}'
+  homeport get acme order-1 --region west`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -20,11 +32,26 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 	})
 
 	group(root, "Operate it:", []*cobra.Command{
-		// status, move, failover, ...
+		statusCommand(),
+		tenantCommand(),
+		moveCommand(),
+		failoverCommand(),
+		failbackCommand(),
+		vouchCommand(),
+		operationsCommand(),
+		takeoversCommand(),
+		strandedCommand(),
+		verifyCommand(),
+		credentialCommand(),
+		auditCommand(),
 	})
 
 	group(root, "Read and write:", []*cobra.Command{
-		// get, put, list, ...
+		getCommand(),
+		putCommand(),
+		deleteCommand(),
+		listCommand(),
+		logCommand(),
 	})
 
 	group(root, "Measure and check it:", []*cobra.Command{
@@ -32,7 +59,27 @@ writes; both serve its reads; ownership moves on request, or when a region dies.
 		recordCommand(),
 		checkCommand(),
 	})
+	root.SetFlagErrorFunc(misuse)
 	return root
+}
+
+// misuse follows an error in a command line with examples of how it goes.
+func misuse(command *cobra.Command, err error) error {
+	return fmt.Errorf("%w. For example:\n%s\n`%s --help` says more", err, command.Example, command.CommandPath())
+}
+
+// parent makes a command that only holds others. Its examples are the first of each of theirs.
+func parent(command *cobra.Command, children ...*cobra.Command) *cobra.Command {
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	var examples []string
+	for _, child := range children {
+		first, _, _ := strings.Cut(child.Example, "\n")
+		examples = append(examples, first)
+	}
+	command.Example = strings.Join(examples, "\n")
+	command.AddCommand(children...)
+	return command
 }
 
 // group lists commands under a heading in the root's help.

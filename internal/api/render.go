@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -60,6 +61,9 @@ func membersOf(message protoreflect.MessageDescriptor) []member {
 	memberCache.Store(message, members)
 	return members
 }
+
+// JSON returns a message as the HTTP API shows it.
+func JSON(message proto.Message) []byte { return appendMessage(nil, message.ProtoReflect()) }
 
 func appendMessage(b []byte, message protoreflect.Message) []byte {
 	b = append(b, '{')

@@ -17,8 +17,8 @@ import (
 // A package may import its own subfolders, and the rows below its own. Tests are exempt.
 var rows = [][]string{
 	{"cmd"},
-	{"bench", "demo"},
-	{"history"},
+	{"bench", "archive", "reconcile", "verify"},
+	{"history", "snapshot"},
 	{"local", "node"},
 	{"api", "console", "client", "process", "sim"},
 	{"auth", "certs", "clock", "codec", "memory", "core"},

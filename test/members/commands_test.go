@@ -45,7 +45,8 @@ func TestTheNodeCommands(t *testing.T) {
 		Name   string
 		Copies int
 	}
-	r.Must(json.Unmarshal([]byte(run("node list --region east --json", true, "")), &nodes))
+	lines := strings.Split(strings.TrimSpace(run("node list --region east --json", true, "")), "\n")
+	r.Must(json.Unmarshal([]byte("["+strings.Join(lines, ",")+"]"), &nodes))
 	if len(nodes) != 3 || nodes[2].Name != "east-3" || nodes[2].Copies != shards {
 		t.Errorf("%+v", nodes)
 	}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func credentialCommand() *cobra.Command {
+	return parent(&cobra.Command{
+		Use:   "credential",
+		Short: "Make, rotate and revoke bearer tokens",
+		Long: `An admin may do everything, an application may use every tenant's data, and the role "tenant" may use
+one tenant's. To run commands with a token other than that of the cluster's file, set HOMEPORT_TOKEN.`,
+	}, credentialCreateCommand(), credentialListCommand(), credentialRotateCommand(), credentialRevokeCommand())
+}
+
+func credentialCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Make a token, and print it this once",
+		Example: "  homeport credential create storefront --role application\n  homeport credential create acme-shop --role tenant --tenant acme",
+		Args:    cobra.ExactArgs(1),
+	}
+	role := command.Flags().String("role", "application", "admin, application or tenant")
+	offer(command, "role", "admin", "application", "tenant")
+	tenant := command.Flags().String("tenant", "", `the one tenant that the role "tenant" may use`)
+	return remote(command, func(s *session, args []string) error {
+		c, existing, err := findCredential(s, args[0])
+		if err != nil {
+			return err
+		}
+		if existing != nil {
+			return fmt.Errorf("the name %s is taken; choose another, or see `homeport credential rotate`", args[0])
+		}
+		return issue(s, c, &pb.Credential{Name: args[0], Role: *role, Tenant: *tenant})
+	})
+}
+
+func credentialRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "rotate NAME",
+		Short:   "Replace a token; the old one ends at once",
+		Long:    "To let the two overlap, create a second name instead, and revoke the first when nothing uses it.",
+		Example: "  homeport credential rotate storefront",
+		Args:    cobra.ExactArgs(1),
+	}
+	yes := yesFlag(command)
+	return remote(command, func(s *session, args []string) error {
+		c, existing, err := findCredential(s, args[0])
+		if err != nil {
+			return err
+		}
+		if existing == nil {
+			return fmt.Errorf("there is no credential %s; `homeport credential list` shows them", args[0])
+		}
+		s.note("Whatever uses %s's present token will be refused from now on.", args[0])
+		if err := s.confirm(*yes, args[0]); err != nil {
+			return err
+		}
+		return issue(s, c, existing)
+	})
+}
+
+// findCredential returns a region that answers, and its credential of that name, if any.
+func findCredential(s *session, name string) (*client.Client, *pb.Credential, error) {
+	c, err := s.either()
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := c.Credentials(s.ctx)
+	if i := slices.IndexFunc(all, func(c *pb.Credential) bool { return c.Name == name }); i >= 0 {
+		return c, all[i], nil
+	}
+	return c, nil, err
+}
+
+func issue(s *session, c *client.Client, credential *pb.Credential) error {
+	secret, err := c.CreateCredential(s.ctx, credential.Name, credential.Role, credential.Tenant)
+	if err != nil {
+		return err
+	}
+	s.note("This token is shown once, and cannot be recovered:")
+	s.result(map[string]string{"name": credential.Name, "secret": secret}, "%s", secret)
+	return nil
+}
+
+func credentialRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "End a token for good, in both regions",
+		Long:    "Each region is told directly, so this works during a cut. One that is down learns of it from the other.",
+		Example: "  homeport credential revoke storefront",
+		Args:    cobra.ExactArgs(1),
+	}
+	yes := yesFlag(command)
+	return remote(command, func(s *session, args []string) error {
+		name := args[0]
+		s.note("Whatever uses %s will be refused from now on, and the name cannot be used again.", name)
+		if err := s.confirm(*yes, name); err != nil {
+			return err
+		}
+		answers := askEach(s, func(c *client.Client, ctx context.Context) (any, error) { return nil, c.RevokeCredential(ctx, name) })
+		for _, a := range answers {
+			if a.err == nil {
+				s.result(map[string]string{"region": a.region.Name(), "revoked": name}, "%s is revoked in %s.", name, a.region.Name())
+			}
+		}
+		return failures(answers)
+	})
+}
+
+func credentialListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the credentials, without their tokens",
+		Example: "  homeport credential list",
+		Args:    cobra.NoArgs,
+	}
+	return remote(command, func(s *session, _ []string) error {
+		c, err := s.either()
+		if err != nil {
+			return err
+		}
+		credentials, err := c.Credentials(s.ctx)
+		table := s.table("NAME", "ROLE", "TENANT", "CREATED", "STATE")
+		for _, c := range credentials {
+			state := "active"
+			if c.Revoked {
+				state = "revoked"
+			}
+			table.row(c, c.Name, c.Role, c.Tenant, moment(c.CreatedUnixMs), state)
+		}
+		return table.end("There are no credentials but the nodes' own admin token.", err)
+	})
+}

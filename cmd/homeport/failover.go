@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func failoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "failover --from REGION",
+		Short: "Have the other region take over from one that is down",
+		Long: `Gives every tenant of a region to the other. What that region acknowledged and had not yet sent is
+stranded: undone when it returns, and kept in the ledger. If the region is alive, use "homeport move",
+which strands nothing. The command shows what is at risk, and asks first.
+
+With the witness's vote a failover is safe whatever the region is doing. Without it, only your word
+(--confirm-down) keeps both regions from writing the same tenants.`,
+		Example: "  homeport failover --from east --dry-run\n  homeport failover --from east\n  homeport failover --from east --confirm-down --yes",
+		Args:    cobra.NoArgs,
+	}
+	from := requiredRegionFlag(command, "from", "the region that is down")
+	dryRun := command.Flags().Bool("dry-run", false, "say what would happen, and change nothing")
+	confirmDown := command.Flags().Bool("confirm-down", false, "your word that it is down, and not merely cut off")
+	yes := yesFlag(command)
+	return remote(command, func(s *session, _ []string) error {
+		plan, err := s.client.PlanFailover(s.ctx, *from)
+		if err != nil {
+			return err
+		}
+		if *dryRun {
+			s.result(plan, "%s\nThis was a dry run; nothing was changed.", describePlan(plan))
+			return nil
+		}
+		s.note("%s", describePlan(plan))
+		if plan.NeedsConfirmDown && !*confirmDown {
+			return fmt.Errorf("nothing was changed. Make sure that %s is down, and not merely cut off; then add --confirm-down", from.Name())
+		}
+		if err := s.confirm(*yes, "fail over "+from.Name()); err != nil {
+			return err
+		}
+		operation, err := s.client.Failover(s.ctx, *from, *confirmDown)
+		if operation, err = follow(s, from.Other(), operation, err); err != nil {
+			return err
+		}
+		s.result(operation, "%s has taken over %s. Send all clients there, and do not wipe %s's disks.\nWhen it returns: docs/runbooks/region-back.md",
+			from.Other().Name(), count(operation.Total, "tenant"), from.Name())
+		return nil
+	})
+}
+
+func describePlan(plan *pb.FailoverPlan) string {
+	const named = 5
+	from, tenants := plan.From.Name(), count(plan.Tenants, "tenant")
+	if names := plan.TenantNames[:min(named, len(plan.TenantNames))]; len(names) > 0 {
+		tenants += ": " + strings.Join(names, ", ")
+		if plan.Tenants > uint64(len(names)) {
+			tenants += fmt.Sprintf(", ... (homeport tenant list --owner %s)", from)
+		}
+	}
+	text := fmt.Sprintf("%s would take over from %s.\n  Moves:    %s\n  At risk:  what %s acknowledged in the last %s; %s known to be missing\n",
+		plan.From.Other().Name(), from, tenants, from, seconds(plan.SecondsAtRisk), count(plan.EventsAtRisk, "event"))
+	for _, warning := range plan.Warnings {
+		text += "  Warning:  " + warning + "\n"
+	}
+	return text
+}

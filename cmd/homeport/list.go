@@ -1,0 +1,46 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func listCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "list TENANT [PREFIX]",
+		Short:             "List a tenant's records in key order",
+		Long:              `Long documents are cut short, except with --json. For all records as of one moment, see "homeport export".`,
+		Example:           "  homeport list acme\n  homeport list acme order- --json",
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeTenant,
+	}
+	after := afterFlag(command)
+	return remote(command, func(s *session, args []string) error {
+		request := &pb.ListRequest{Tenant: args[0], After: *after, Limit: limits.PageItems}
+		if len(args) == 2 {
+			request.Prefix = args[1]
+		}
+		table := s.table("KEY", "DOCUMENT")
+		for {
+			page, err := s.client.List(s.ctx, request)
+			for _, record := range page.GetItems() {
+				table.row(record, record.Key, glimpse(record.Value))
+			}
+			if page.GetNext() == "" {
+				return table.end("There are no such records.", err)
+			}
+			request.Cursor, request.After = page.Next, page.Token
+		}
+	})
+}
+
+// glimpse returns as much of a document as fits a column.
+func glimpse(document []byte) string {
+	const width = 80
+	if text := []rune(oneLine(document)); len(text) > width {
+		return string(text[:width-3]) + "..."
+	}
+	return oneLine(document)
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func moveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "move TENANT... --to REGION",
+		Short: "Give tenants a new home and owner, stranding nothing",
+		Long: `Each tenant's writes pause for about one round trip, and go on under a new epoch. A move is refused,
+and changes nothing, unless the target is reachable and nearly caught up. It is safe to repeat.
+For "-", the names are read from standard input.`,
+		Example:           "  homeport move acme --to west\n  homeport move - --to west < tenants.txt",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeTenants,
+	}
+	to := requiredRegionFlag(command, "to", "their new home")
+	return remote(command, func(s *session, names []string) error {
+		if slices.Equal(names, []string{"-"}) {
+			text, err := io.ReadAll(s.in)
+			if names = strings.Fields(string(text)); err != nil || len(names) == 0 {
+				return errors.Join(err, errors.New("standard input names no tenant"))
+			}
+		}
+		owned, err := byOwner(s, names)
+		if err != nil {
+			return err
+		}
+		// Only its owner can move a tenant, even if just its home changes.
+		for _, owner := range []pb.Region{to.Other(), *to} {
+			if len(owned[owner]) == 0 {
+				continue
+			}
+			operation, err := s.client.In(owner).Move(s.ctx, *to, owned[owner]...)
+			if operation, err = follow(s, owner, operation, err); err != nil {
+				return err
+			}
+			if owner == *to {
+				s.result(operation, "%s already owned %s, and is their home.", to.Name(), count(operation.Total, "tenant"))
+			} else {
+				s.result(operation, "Moved %s to %s.", count(operation.Total, "tenant"), to.Name())
+			}
+		}
+		return nil
+	})
+}
+
+func byOwner(s *session, names []string) (map[pb.Region][]string, error) {
+	owners := make([]pb.Region, len(names))
+	asking, ctx := errgroup.WithContext(s.ctx)
+	asking.SetLimit(256)
+	for i, name := range names {
+		asking.Go(func() error {
+			tenant, err := s.client.Tenant(ctx, name)
+			owners[i] = tenant.GetOwner()
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, fmt.Errorf("nothing was moved: %w", err)
+	}
+	owned := map[pb.Region][]string{}
+	for i, owner := range owners {
+		owned[owner] = append(owned[owner], names[i])
+	}
+	return owned, nil
+}

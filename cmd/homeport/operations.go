@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func operationsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "operations",
+		Short:   "List recent moves, failovers and failbacks, oldest first",
+		Example: "  homeport operations",
+		Args:    cobra.NoArgs,
+	}
+	return remote(command, func(s *session, _ []string) error {
+		answers := askEach(s, (*client.Client).Operations)
+		table := s.table("STARTED", "REGION", "ID", "KIND", "STATE", "TENANTS", "DETAIL")
+		for _, item := range inTimeOrder(answers, (*pb.Operation).GetStartedUnixMs) {
+			o := item.value
+			table.row(ofRegion(item.region, o), moment(o.StartedUnixMs), item.region, o.Id, o.Kind, o.State, number(o.Done)+" of "+number(o.Total), o.Detail)
+		}
+		return table.end("There have been no operations.", failures(answers))
+	})
+}
+
+// inTimeOrder merges the regions' lists.
+func inTimeOrder[T any](answers []answer[[]T], unixMs func(T) int64) (merged []answer[T]) {
+	for _, a := range answers {
+		for _, item := range a.value {
+			merged = append(merged, answer[T]{region: a.region, value: item})
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b answer[T]) int { return cmp.Compare(unixMs(a.value), unixMs(b.value)) })
+	return merged
+}
+
+// follow takes a region's answer to an order, and shows the operation's progress until it ends.
+func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Operation, error) {
+	if err != nil {
+		return nil, err
+	}
+	id, progress := o.Id, s.progress()
+	for o.State == "running" {
+		progress("%s of %s  %s", number(o.Done), count(o.Total, "tenant"), o.Detail)
+		s.pause(100 * time.Millisecond)
+		if o, err = s.client.In(region).Operation(s.ctx, id); err != nil {
+			return nil, fmt.Errorf("stopped following operation %s: %w\nIt goes on, and `homeport operations` shows it", id, err)
+		}
+	}
+	if o.State != "done" {
+		return nil, fmt.Errorf("the %s failed after %s of %s: %s", o.Kind, number(o.Done), count(o.Total, "tenant"), o.Detail)
+	}
+	return o, nil
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func putCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put TENANT KEY [DOCUMENT]",
+		Short: "Save a JSON document, and print the write's token",
+		Long: `Without DOCUMENT it reads standard input. Like the Go client, it retries for 30 seconds, through a
+failover if need be, and the write is made at most once.`,
+		Example: `  homeport put acme order-1 '{"crates": 12}' --if-absent
+  homeport put acme order-1 --if-match "$(homeport get acme order-1 --json | jq -r .etag)" < order.json`,
+		Args:              cobra.RangeArgs(2, 3),
+		ValidArgsFunction: completeTenant,
+	}
+	ifAbsent := command.Flags().Bool("if-absent", false, "only if there is no such record")
+	options := writeFlags(command)
+	return remote(command, func(s *session, args []string) error {
+		source := s.in
+		if len(args) == 3 {
+			source = strings.NewReader(args[2])
+		}
+		document, err := io.ReadAll(io.LimitReader(source, limits.RecordBytes+1))
+		if err != nil {
+			return err
+		}
+		options := options()
+		if *ifAbsent {
+			options = append(options, client.IfAbsent())
+		}
+		return s.saved(s.client.Put(s.ctx, args[0], args[1], document, options...))
+	})
+}
+
+func deleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "delete TENANT KEY",
+		Short:             "Delete a record, and print the write's token",
+		Example:           "  homeport delete acme order-1",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeTenant,
+	}
+	options := writeFlags(command)
+	return remote(command, func(s *session, args []string) error {
+		return s.saved(s.client.Delete(s.ctx, args[0], args[1], options()...))
+	})
+}
+
+// writeFlags adds the flags of every write, and returns what reads them.
+func writeFlags(command *cobra.Command) func() []client.WriteOption {
+	flags := command.Flags()
+	ifMatch := flags.String("if-match", "", "only if the record has this `etag`")
+	epoch := flags.Uint64("epoch", 0, "only under this epoch")
+	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
+	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
+	// A shell variable that came out empty must not turn a conditional write into a blind one.
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *ifMatch = strings.Trim(*ifMatch, `"`); flags.Changed("if-match") && *ifMatch == "" {
+			return errors.New("--if-match is empty; nothing was written")
+		}
+		return nil
+	}
+	return func() []client.WriteOption {
+		options := []client.WriteOption{client.IfMatch(*ifMatch), client.Epoch(*epoch), client.IdempotencyKey(*key)}
+		if *both {
+			options = append(options, client.Both())
+		}
+		return options
+	}
+}
+
+func (s *session) saved(write *pb.CommitResponse, err error) error {
+	if err == nil {
+		s.result(write, "%s", write.Token)
+	}
+	return err
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/reconcile"
+)
+
+func strandedReplayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replay [ID...]",
+		Short: "Make stranded writes again, each once",
+		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
+records have changed since is left open, unless --force lets it overwrite them. It is safe to
+interrupt and to repeat.`,
+		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
+	}
+	force := command.Flags().Bool("force", false, "overwrite records that have changed since")
+	return resolveCommand(command, func() (reconcile.Action, string) {
+		if *force {
+			return reconcile.ForceReplay, "replay %s, overwriting whatever their records hold now"
+		}
+		return reconcile.Replay, "replay %s, leaving open those whose records have changed since"
+	})
+}
+
+func strandedDiscardCommand() *cobra.Command {
+	return resolveCommand(&cobra.Command{
+		Use:     "discard [ID...]",
+		Short:   "Close stranded writes without making them",
+		Long:    "The ledger keeps a discarded write and its documents, but it can no longer be replayed.",
+		Example: "  homeport stranded discard ID\n  homeport stranded discard --tenant acme --prefix cart-",
+	}, func() (reconcile.Action, string) {
+		return reconcile.Discard, "discard %s, for good"
+	})
+}
+
+// resolveCommand chooses writes, says what decide will do to them, asks, and does it.
+func resolveCommand(command *cobra.Command, decide func() (action reconcile.Action, plan string)) *cobra.Command {
+	filter := filterFlags(command)
+	all := command.Flags().Bool("all", false, "every open write")
+	yes := yesFlag(command)
+	command.Args = func(_ *cobra.Command, ids []string) error {
+		if filtered := *all || filter.Narrows(); filtered == (len(ids) > 0) {
+			return errors.New("give either ids, or --all, or a filter")
+		}
+		return nil
+	}
+	return remote(command, func(s *session, ids []string) error {
+		progress := s.progress()
+		chosen, err := reconcile.Named(ids)
+		if len(ids) == 0 {
+			chosen, err = reconcile.Matching(s.ctx, s.client, *filter, func(n int) { progress("found %s", count(n, "write")) })
+		}
+		if err != nil {
+			return err
+		}
+		if chosen.Len() == 0 {
+			s.result(reconcile.Tally{}, "There are no such open writes.")
+			return nil
+		}
+		total := chosen.Len()
+		// A plain replay of named writes overwrites nothing that they did not find there.
+		action, plan := decide()
+		if action != reconcile.Replay || len(ids) == 0 {
+			s.note("This will "+plan+".", count(total, "stranded write")+" of "+count(len(chosen), "tenant"))
+			if err := s.confirm(*yes, command.Name()); err != nil {
+				return err
+			}
+		}
+		tally, err := chosen.Resolve(s.ctx, s.client, action, func(n int) { progress("%s of %s", number(n), count(total, "write")) })
+		return errors.Join(reportTally(s, tally), err)
+	})
+}
+
+func reportTally(s *session, tally reconcile.Tally) error {
+	s.result(tally, "%s replayed, %s discarded, %s already made again by their clients.", number(tally.Replayed), number(tally.Discarded), number(tally.Superseded))
+	if tally.Refused == 0 {
+		return nil
+	}
+	for _, refusal := range tally.Refusals {
+		s.say("  %s: %s", refusal.ID, refusal.Reason)
+	}
+	return fmt.Errorf("%s refused; `homeport stranded list` shows what is still open, and `homeport stranded show ID` why", count(tally.Refused, "write"))
+}

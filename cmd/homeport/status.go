@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// caughtUp is the lag, in seconds, above which a region is said to be behind.
+const caughtUp = 2
+
+func statusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show both regions, what is wrong, and what to do next",
+		Long: `Asks each region how it is. A region is serving, fenced (it may not write), or rejoining (it was taken
+over and is catching up). Lag is the age of what it has received from the other; backlog is the
+events that it has yet to send. The command fails only if no region answers.`,
+		Example: `  homeport status
+  homeport status --wait 5m && homeport failback --to east
+  homeport status --region west --shards`,
+		Args: cobra.NoArgs,
+	}
+	wait := command.Flags().Duration("wait", 0, "first wait, at most this long, until the regions serve, are linked and have caught up")
+	shards := command.Flags().Bool("shards", false, "show every shard too")
+	return remote(command, func(s *session, _ []string) error {
+		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
+			return c.Status(ctx, &pb.StatusRequest{Shards: true})
+		}
+		deadline, progress := time.Now().Add(*wait), s.progress()
+		regions := statuses(askEach(s, ask))
+		for !regions.well() && time.Now().Before(deadline) && s.pause(250*time.Millisecond) {
+			progress("%s", regions.headline())
+			regions = askEach(s, ask)
+		}
+		if !slices.ContainsFunc(regions, func(r regionStatus) bool { return r.err == nil }) {
+			return failures(regions)
+		}
+		if err := regions.print(s, *shards); err != nil {
+			return err
+		}
+		if *wait > 0 && !regions.well() {
+			return errors.New("stopped waiting; the regions are not yet well")
+		}
+		return nil
+	})
+}
+
+type (
+	regionStatus = answer[*pb.StatusResponse]
+	statuses     []regionStatus
+)
+
+// findings are the ways in which a region can be unwell, the gravest first. Each is about the
+// region, and %[2]s is the other.
+var findings = []struct {
+	applies        func(*pb.StatusResponse) bool
+	words, runbook string
+}{
+	{func(r *pb.StatusResponse) bool {
+		return r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
+	},
+		"%s has taken over from %s, which has not come back.", "region-died"},
+	{func(r *pb.StatusResponse) bool { return r == nil }, "%[1]s does not answer.", "region-died"},
+	{func(r *pb.StatusResponse) bool { return r.State == "fenced" }, "%[1]s is fenced, and takes no writes.", "region-back"},
+	{func(r *pb.StatusResponse) bool { return r.State == "rejoining" }, "%[1]s is rejoining; it needs only time.", "region-back"},
+	{func(r *pb.StatusResponse) bool { return !r.GetLink().GetUp() }, "%s cannot reach %s. If both serve, do not fail over.", "link-cut"},
+	{func(r *pb.StatusResponse) bool { return r.Deposed.Valid() }, "%s and %s are finishing a rejoin; they need only time.", "region-back"},
+	{func(r *pb.StatusResponse) bool { return r.ShardsSilent > 0 }, "%[1]s has shards with no leader.", "disk-lost"},
+	{halted, "%[1]s has a shard that has halted.", "shard-halted"},
+	{func(r *pb.StatusResponse) bool { return r.GetLink().GetLagSeconds() > caughtUp }, "%s is behind %s.", "link-cut"},
+}
+
+func halted(r *pb.StatusResponse) bool {
+	return slices.ContainsFunc(r.Shards, func(s *pb.ShardStatus) bool { return s.State == "halted" })
+}
+
+// finding returns the gravest that applies, if any does.
+func (regions statuses) finding() (words, runbook string) {
+	for _, f := range findings {
+		for _, r := range regions {
+			if f.applies(r.value) {
+				return fmt.Sprintf(f.words, r.region.Name(), r.region.Other().Name()), f.runbook
+			}
+		}
+	}
+	return "", ""
+}
+
+func (regions statuses) well() bool {
+	words, _ := regions.finding()
+	return words == ""
+}
+
+func (regions statuses) headline() string {
+	switch words, _ := regions.finding(); {
+	case words != "":
+		return words
+	case len(regions) == 1:
+		return regions[0].region.Name() + " serves, and has caught up."
+	}
+	return "Both regions serve, and have caught up."
+}
+
+func (regions statuses) next() string {
+	if _, runbook := regions.finding(); runbook != "" {
+		return "What to do: docs/runbooks/" + runbook + ".md"
+	}
+	for _, r := range regions {
+		var away uint64
+		for _, shard := range r.value.Shards {
+			away += shard.TenantsAway
+		}
+		if home := r.region.Other().Name(); away > 0 {
+			return fmt.Sprintf("%s owns %s of %s. When you trust %[3]s again: homeport failback --to %[3]s", r.region.Name(), count(away, "tenant"), home)
+		}
+	}
+	return ""
+}
+
+// silence is the JSON of a region that gave no status.
+type silence struct {
+	Region string `json:"region"`
+	State  string `json:"state"`
+	Error  string `json:"error"`
+}
+
+func (regions statuses) print(s *session, shards bool) error {
+	s.say("%s\n", regions.headline())
+	table := s.table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
+	var notes []string
+	for _, a := range regions {
+		if a.err != nil {
+			table.row(silence{a.region.Name(), "unreachable", a.err.Error()}, a.region, "unreachable", "", "", "", "", "", "", "")
+			notes = append(notes, fmt.Sprintf("  %s: %v", a.region.Name(), a.err))
+			continue
+		}
+		r, link := a.value, "down"
+		if r.Link.GetUp() {
+			link = "up"
+		}
+		summary := r.CloneVT()
+		if !shards {
+			summary.Shards = nil
+		}
+		table.row(summary, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
+			link, seconds(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
+		for _, alarm := range r.Alarms {
+			notes = append(notes, fmt.Sprintf("  %s: %s", a.region.Name(), alarm))
+		}
+	}
+	if err := table.end("", nil); err != nil {
+		return err
+	}
+	if len(notes) > 0 {
+		s.say("\nNeeds attention:\n%s", strings.Join(notes, "\n"))
+	}
+	if next := regions.next(); next != "" {
+		s.say("\n%s", next)
+	}
+	if shards && !s.json {
+		return regions.printShards(s)
+	}
+	return nil
+}
+
+func (regions statuses) printShards(s *session) error {
+	s.say("")
+	table := s.table("REGION", "SHARD", "LEADER", "STATE", "OWNS", "TERM", "LAG", "BACKLOG", "STRANDED")
+	for _, a := range regions {
+		for _, r := range a.value.GetShards() {
+			table.row(r, a.region, r.Shard, r.Leader, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
+				seconds(r.LagSeconds), number(r.BacklogEvents), number(r.StrandedOpen))
+		}
+	}
+	return table.end("No shard reported.", nil)
+}

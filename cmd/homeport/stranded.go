@@ -1,0 +1,143 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/reconcile"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func strandedCommand() *cobra.Command {
+	return parent(&cobra.Command{
+		Use:   "stranded",
+		Short: "Look at, replay or discard the writes that a takeover cut off",
+		Long: `A stranded write was acknowledged by a region that was taken over before the write had crossed the
+link. It has been undone, and waits in the ledger, which both regions hold, until someone decides.
+It is open, replayed, discarded, or superseded (its client made it again).`,
+	}, strandedListCommand(), strandedShowCommand(), strandedReplayCommand(), strandedDiscardCommand(), strandedExportCommand())
+}
+
+func filterFlags(command *cobra.Command) *reconcile.Filter {
+	filter := new(reconcile.Filter)
+	tenantsFlag(command, &filter.Tenants, "only the writes of these tenants")
+	command.Flags().StringVar(&filter.KeyPrefix, "prefix", "", "only writes to a key that starts so")
+	command.Flags().Uint64Var(&filter.Term, "term", 0, "only those stranded by this takeover")
+	return filter
+}
+
+type stateValue pb.StrandedState
+
+func (v *stateValue) String() string { return stateName(pb.StrandedState(*v)) }
+func (v *stateValue) Type() string   { return "state" }
+
+func (v *stateValue) Set(name string) error {
+	for number := range pb.StrandedState_name {
+		if *v = stateValue(number); v.String() == name {
+			return nil
+		}
+	}
+	return errors.New("it must be open, replayed, discarded, superseded or any")
+}
+
+func stateName(state pb.StrandedState) string {
+	if state == 0 {
+		return "any"
+	}
+	return strings.ToLower(strings.TrimPrefix(state.String(), "STRANDED_STATE_"))
+}
+
+func stateFlag(command *cobra.Command, state *pb.StrandedState) {
+	command.Flags().Var((*stateValue)(state), "state", "open, replayed, discarded, superseded or any")
+	offer(command, "state", "open", "replayed", "discarded", "superseded", "any")
+}
+
+func strandedListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List open stranded writes, each tenant's in the order they were made",
+		Example: "  homeport stranded list\n  homeport stranded list --tenant acme --state any",
+		Args:    cobra.NoArgs,
+	}
+	filter := filterFlags(command)
+	filter.State = reconcile.Open
+	stateFlag(command, &filter.State)
+	limit := command.Flags().Int("limit", 100, "stop after this many; 0 for all")
+	return remote(command, func(s *session, _ []string) error {
+		table := s.table("TENANT", "SEQ", "WRITTEN", "STATE", "WRITE", "ID")
+		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
+			if err != nil {
+				return table.end("", err)
+			}
+			if *limit > 0 && table.rows == *limit {
+				defer s.note("There are more. Narrow them with --tenant, or see them all with --limit 0.")
+				break
+			}
+			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), stateName(w.State), describeOps(w.Ops), w.Id)
+		}
+		return table.end("There are no such stranded writes.", nil)
+	})
+}
+
+func strandedExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "export",
+		Short:   "Print the ledger, with its documents, as JSON lines",
+		Example: "  homeport stranded export > stranded.jsonl\n  homeport stranded export --tenant acme --state open",
+		Args:    cobra.NoArgs,
+	}
+	filter := filterFlags(command)
+	stateFlag(command, &filter.State)
+	return remote(command, func(s *session, _ []string) error {
+		s.json = true
+		exported, progress := 0, s.progress()
+		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
+			if err != nil {
+				return fmt.Errorf("the export is incomplete: %w", err)
+			}
+			s.result(w, "")
+			exported++
+			progress("%s", count(exported, "write"))
+		}
+		s.note("Exported %s.", count(exported, "stranded write"))
+		return nil
+	})
+}
+
+func strandedShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "show ID",
+		Short:   "Show a stranded write beside what it found and what is there now",
+		Example: "  homeport stranded show ID",
+		Args:    cobra.ExactArgs(1),
+	}
+	return remote(command, func(s *session, args []string) error {
+		w, err := reconcile.Find(s.ctx, s.client, args[0])
+		if err == nil {
+			s.result(w, "%s", describeStranded(w))
+		}
+		return err
+	})
+}
+
+func describeStranded(w *pb.StrandedWrite) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n", w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
+	show := func(document []byte) string { return cmp.Or(oneLine(document), "(no record)") }
+	for _, op := range w.Ops {
+		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n", op.Key, show(op.Before), show(op.Value), show(op.Current))
+	}
+	switch {
+	case w.State != reconcile.Open:
+		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", stateName(w.State), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
+	case reconcile.Conflicts(w):
+		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\notherwise discard it, or replay it with --force.")
+	default:
+		text.WriteString("\nIt is open, and its records are as it found them, so a replay overwrites nothing newer.")
+	}
+	return text.String()
+}

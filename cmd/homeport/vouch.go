@@ -1,0 +1,42 @@
+package main
+
+import "github.com/spf13/cobra"
+
+// What an operator's word risks. %[1]s is the region, and %[2]s the other.
+var vouchRisks = map[string]string{
+	"region": `You are saying that %[2]s has not taken over from %[1]s, and that %[1]s's disks are current.
+If %[2]s has, both regions will write the same tenants until they meet, and one side's writes will
+end in the ledger.`,
+	"disks": `You are saying that the disks of the nodes now up in %[1]s are current. Their shards will go on
+without the absent nodes. If one of those disks is an old copy, the writes that it shared only with an
+absent node will be lost.`,
+}
+
+func vouchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "vouch region|disks --region REGION",
+		Short: "Let a waiting region or waiting shards go on, on your word",
+		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
+
+  region   it restarted as a whole, or lost its lease, and cannot reach the other region
+  disks    shards restarted with one of their three copies missing for good`,
+		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
+		ValidArgs: []string{"region", "disks"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+	}
+	yes := yesFlag(command)
+	remote(command, func(s *session, args []string) error {
+		what, region := args[0], s.regions[0].Name()
+		s.note(vouchRisks[what], region, s.regions[0].Other().Name())
+		if err := s.confirm(*yes, "vouch for "+region); err != nil {
+			return err
+		}
+		if err := s.client.Vouch(s.ctx, what); err != nil {
+			return err
+		}
+		s.result(map[string]string{"region": region, "vouched_for": what}, "%s has your word, and has recorded it. Follow `homeport status`.", region)
+		return nil
+	})
+	cobra.CheckErr(command.MarkFlagRequired("region"))
+	return command
+}

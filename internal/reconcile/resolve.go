@@ -1,0 +1,99 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Action is a decision on a stranded write.
+type Action int
+
+const (
+	// Replay makes the write again unless its records have changed.
+	Replay Action = iota
+	// ForceReplay makes it again regardless.
+	ForceReplay
+	// Discard closes it unmade.
+	Discard
+)
+
+const (
+	tenantsAtOnce = 256
+	refusalsKept  = 10
+)
+
+// Tally counts what became of the writes.
+type Tally struct {
+	Replayed   int `json:"replayed"`
+	Discarded  int `json:"discarded"`
+	Superseded int `json:"superseded"`
+	Refused    int `json:"refused"`
+	// Refusals are the first few.
+	Refusals []Refusal `json:"refusals,omitempty"`
+}
+
+// Refusal says why one write was left as it was.
+type Refusal struct {
+	ID     string `json:"id"`
+	Reason string `json:"reason"`
+}
+
+// Resolve applies the action to each tenant's writes in order, since a write may build on the one
+// before it. A refusal of one write is counted; trouble with the cluster ends the work.
+func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Action, progress func(done int)) (Tally, error) {
+	var (
+		mu    sync.Mutex
+		tally Tally
+		done  int
+	)
+	working, inner := errgroup.WithContext(ctx)
+	working.SetLimit(tenantsAtOnce)
+	for tenant, ids := range c {
+		working.Go(func() error {
+			for _, id := range ids {
+				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay}
+				response, err := cluster.Do(inner, &pb.Request{Body: &pb.Request_Resolve{Resolve: request}})
+				if err != nil && !aboutTheWrite(err) {
+					return fmt.Errorf("stopped at tenant %s: %w", tenant, err)
+				}
+				mu.Lock()
+				tally.add(id, response.GetResolved(), err)
+				done++
+				progress(done)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	err := working.Wait()
+	return tally, err
+}
+
+func aboutTheWrite(err error) bool {
+	switch client.Code(err) {
+	case pb.Code_CODE_PRECONDITION_FAILED, pb.Code_CODE_CONFLICT, pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_TOO_LARGE:
+		return true
+	}
+	return false
+}
+
+func (t *Tally) add(id string, w *pb.StrandedWrite, refusal error) {
+	switch w.GetState() {
+	case pb.StrandedState_STRANDED_STATE_REPLAYED:
+		t.Replayed++
+	case pb.StrandedState_STRANDED_STATE_DISCARDED:
+		t.Discarded++
+	case pb.StrandedState_STRANDED_STATE_SUPERSEDED:
+		t.Superseded++
+	default:
+		if t.Refused++; t.Refused <= refusalsKept {
+			t.Refusals = append(t.Refusals, Refusal{id, fmt.Sprint(refusal)})
+		}
+	}
+}
