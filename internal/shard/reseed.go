@@ -21,7 +21,7 @@ const pieceBytes = 256 << 10
 func (c *change) beginReseed(ruler *ownership.Account) {
 	a := c.account
 	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
-	if inboxCommon < a.Inbox.Trimmed {
+	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
 	}
 	forgot := a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed
@@ -186,7 +186,9 @@ func (c *change) adopt(ruler *shardpb.State) {
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {
 		var last shardpb.Entry // which may have been trimmed; then the window has no known start
-		c.load(c.entry(c.here, a.Outbox.End), &last)
+		if loss.Log == pb.LogName(c.here, c.shard.ID) {
+			c.load(c.entry(c.here, a.Outbox.End), &last)
+		}
 		loss.FromUnixMs, loss.ToUnixMs = last.UnixMs, c.takeover(a.Term).GetUnixMs()
 	}
 	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
