@@ -148,6 +148,7 @@ func (r *run) suffer() {
 	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })
 	r.world.Run(2 * time.Second)
 	r.clients.stop()
+	r.world.Run(max(r.network.quiet-r.world.Now(), 0)) // a request that is still on its way may yet be applied
 }
 
 // recover demands that the cluster comes to rest by itself, and that everything then works again.
