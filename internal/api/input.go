@@ -80,6 +80,12 @@ func (in *input) is(p *parameter, only string) bool {
 	return given
 }
 
+func (in *input) boolean(p *parameter) bool {
+	value, given := in.lookup(p)
+	in.refuse(require(!given || value == "true" || value == "false", p.Name+" must be true or false"))
+	return value == "true"
+}
+
 // number returns nil if the parameter is absent.
 func (in *input) number(p *parameter, bits int) *uint64 {
 	value, given := in.lookup(p)

@@ -35,6 +35,18 @@ func (r *route) status() int {
 	return http.StatusOK
 }
 
+// orFar lets a route's question be put to the other region.
+func orFar(r *route) *route {
+	near := r.request
+	r.parameters = append(r.parameters, farParameter)
+	r.request = func(in *input) *pb.Request {
+		request := near(in)
+		request.Far = in.boolean(farParameter)
+		return request
+	}
+	return r
+}
+
 func ok(s shape) map[int]shape { return map[int]shape{http.StatusOK: s} }
 
 type parameter = huma.Param
@@ -53,6 +65,7 @@ var (
 	placeParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{Type: "string", Pattern: placePattern.String()})
 	waitParameter  = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
 		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
+	farParameter   = inQuery("far", "Give the other region's answer, asked for over the link. It is `unavailable` during a cut.", &huma.Schema{Type: "boolean"})
 	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.", textSchema(limits.OpaqueBytes))
 )
 

@@ -20,10 +20,10 @@ var (
 )
 
 func adminRoutes() []*route {
-	return []*route{{
+	return []*route{orFar(&route{
 		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
 		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
-	}, {
+	}), {
 		method: "GET", path: "/v1/digest", id: "getDigest", summary: "Scan the records, ownership and ledger. Converged regions agree.",
 		parameters: []*parameter{shardParameter}, gives: ok(message(&pb.DigestResponse{})), request: getDigest,
 	}, {
@@ -42,8 +42,8 @@ func adminRoutes() []*route {
 	},
 		shortList("/v1/credentials", "listCredentials", "List credentials, without their secrets.",
 			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}, &pb.ListCredentialsResponse{}),
-		shortList("/v1/nodes", "listNodes", "List this region's nodes.",
-			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{}),
+		orFar(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
+			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
 		changeNode("add", "Let a new node join this region.", newNode{}),
 		changeNode("drain", "Move a node's copies to the others.", nil),
 		changeNode("remove", "Take a node out of this region.", nil),
@@ -51,9 +51,7 @@ func adminRoutes() []*route {
 }
 
 func getStatus(in *input) *pb.Request {
-	shards, given := in.lookup(shardsParameter)
-	in.refuse(require(!given || shards == "true" || shards == "false", "shards must be true or false"))
-	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: shards == "true"}}}
+	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: in.boolean(shardsParameter)}}}
 }
 
 func getDigest(in *input) *pb.Request {

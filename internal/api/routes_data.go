@@ -42,10 +42,10 @@ func dataRoutes() []*route {
 		parameters: []*parameter{tenantParameter}, takes: newTenant{},
 		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
 		request: createTenant, answer: answerCreation,
-	}, {
+	}, orFar(&route{
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
 		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
-	}, {
+	}), {
 		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
 		parameters: []*parameter{ownerParameter, limitParameter, cursorParameter}, gives: ok(message(&pb.ListTenantsResponse{})), request: listTenants,
 	}, {

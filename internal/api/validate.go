@@ -16,6 +16,9 @@ import (
 // validate refuses a request whose form is wrong, and cuts its wait to the longest allowed. What only
 // the core can read, such as a token or a cursor, is checked for size alone.
 func validate(request *pb.Request) *pb.Error {
+	if request.Far && !request.MayAskFar() {
+		return invalid("the other region can be asked only for its status, its nodes, or a tenant without a token")
+	}
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
 		r := body.Get

@@ -57,6 +57,7 @@ const (
 	TopicMirrorBeat Topic = 10 // handshakes and heartbeats on the link
 	TopicFarWrite   Topic = 11 // writes forwarded over the link
 	TopicSeed       Topic = 12 // a shard's snapshot on the link
+	TopicFarView    Topic = 13 // an operator's questions to the other region
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -75,7 +76,7 @@ func (t Topic) Lane() Lane {
 	switch t {
 	case TopicRaft, TopicMirror:
 		return LaneData
-	case TopicCall, TopicFarWrite:
+	case TopicCall, TopicFarWrite, TopicFarView:
 		return LaneCalls
 	case TopicSnapshot, TopicSeed, TopicAtlas:
 		return LaneBulk
@@ -89,7 +90,7 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
-	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicSeed:
+	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarView, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:
 		return from == to

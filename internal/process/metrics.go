@@ -21,6 +21,7 @@ var topicNames = [...]string{
 	machine.TopicMirrorBeat: "mirror_beat",
 	machine.TopicFarWrite:   "far_write",
 	machine.TopicSeed:       "seed",
+	machine.TopicFarView:    "far_view",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -50,6 +50,7 @@ type Router struct {
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	deadlines *machine.Deadlines
 	surveying surveying
+	farView   farView
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -59,6 +60,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		shards: make([]atomic.Pointer[shard.Shard], shards), early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
+	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
 	r.Mirror.ServeFar = r.serveFar
 	return r
 }
@@ -147,6 +149,10 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 
 // Do answers one request.
 func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.Far {
+		r.askFar(request, reply)
+		return
+	}
 	switch body := request.Body.(type) {
 	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
 		if tenant, ok := tenantOf(request); ok {

@@ -33,6 +33,7 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.Tenants += report.Tenants
 	status.TenantsOwned += report.TenantsOwned
+	status.TenantsAway += report.TenantsAway
 	status.StrandedOpen += report.StrandedOpen
 	status.Link.BacklogEvents += report.BacklogEvents
 	status.Link.LagSeconds = max(status.Link.LagSeconds, report.LagSeconds)

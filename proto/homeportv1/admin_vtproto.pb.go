@@ -333,6 +333,7 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	r.Witness = m.Witness
 	r.ShardCount = m.ShardCount
 	r.ShardsSilent = m.ShardsSilent
+	r.TenantsAway = m.TenantsAway
 	if rhs := m.Alarms; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1703,6 +1704,11 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantsAway != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantsAway))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Traffic) > 0 {
 		for iNdEx := len(m.Traffic) - 1; iNdEx >= 0; iNdEx-- {
@@ -3683,6 +3689,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TenantsAway != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantsAway))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6496,6 +6505,25 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantsAway", wireType)
+			}
+			m.TenantsAway = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantsAway |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12434,6 +12462,25 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantsAway", wireType)
+			}
+			m.TenantsAway = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantsAway |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

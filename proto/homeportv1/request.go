@@ -33,6 +33,12 @@ func (r *Request) Writes() bool {
 	return false
 }
 
+// MayAskFar reports whether a request may be put to the other region: it changes nothing, waits for
+// nothing, and has a small answer.
+func (r *Request) MayAskFar() bool {
+	return r.GetStatus() != nil || r.GetListNodes() != nil || r.GetGetTenant() != nil && r.Token() == ""
+}
+
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
