@@ -42,12 +42,17 @@ type node struct {
 	wake    chan struct{} // there is something to send
 
 	// For choosing a node without a lock.
-	owed  atomic.Int32
-	quiet atomic.Int32             // ticks since it was heard, while it owed something
-	broke atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	owed     atomic.Int32
+	boarding atomic.Bool              // a batch is waiting to leave
+	reads    timetable                // shared with the other copies of its shards, if its address is their first
+	quiet    atomic.Int32             // ticks since it was heard, while it owed something
+	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
 
 	mu      sync.Mutex
 	queue   []*call
+	due     time.Duration // when the queue leaves
+	writing bool          // it has a write in it
+	writes  timetable
 	sent    map[uint64]*call
 	bytes   int
 	lastID  uint64
@@ -87,9 +92,7 @@ func (n *node) enqueue(k *call) {
 		if n.stop == nil {
 			n.stop = n.start()
 		}
-		if len(n.queue) == 1 {
-			n.signal()
-		}
+		n.schedule(k)
 	}
 	n.mu.Unlock()
 	if refusal != nil {
@@ -191,6 +194,7 @@ func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func() *pb.Err
 		unsent = append(unsent, k)
 		return true
 	})
+	n.boarding.Store(len(n.queue) > 0)
 	for id, k := range n.sent {
 		if chosen(k, true) {
 			delete(n.sent, id)

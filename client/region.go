@@ -32,6 +32,14 @@ type routes struct {
 	shards [][]*node // the likely leader first; empty until a node has told
 }
 
+// copies returns the nodes that hold a tenant, if they are known.
+func (r *routes) copies(tenant string) []*node {
+	if tenant == "" || len(r.shards) == 0 {
+		return nil
+	}
+	return r.shards[pb.ShardOf(tenant, len(r.shards))]
+}
+
 func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 	r := &region{cluster: c, name: name, seeds: seeds, doubted: make(chan struct{}, 1)}
 	r.routes.Store(&routes{})
@@ -42,15 +50,17 @@ func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 // choose returns a node for the call's next attempt, no worse than the given health, or nil.
 func (r *region) choose(k *call, worst health) *node {
 	routes := r.routes.Load()
-	var copies []*node
-	if k.tenant != "" && len(routes.shards) > 0 {
-		copies = routes.shards[pb.ShardOf(k.tenant, len(routes.shards))]
-	}
+	copies := routes.copies(k.tenant)
 	if k.traits.writes {
 		for _, n := range copies {
 			if n != k.node && n.health() <= worst {
 				return n
 			}
+		}
+	}
+	for _, n := range copies {
+		if n != k.node && n.boarding.Load() && n.health() == answering && !n.lagsBehind(copies) {
+			return n
 		}
 	}
 	for _, nodes := range [...][]*node{copies, routes.nodes} {

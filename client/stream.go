@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// sendGap is the least time between two batches to a busy node. A packet costs a node far more
-	// than a request in it does.
-	sendGap = time.Millisecond
 	// A batch takes no further request once it has either.
 	batchBytes    = 1 << 20
 	batchRequests = 1024
@@ -132,49 +129,47 @@ func (n *node) receive(stream pb.Homeport_ExchangeClient) error {
 	}
 }
 
-// send writes batches until the stream fails. A caller who is alone never waits for the gap.
+// send writes each batch when it is due, until the stream fails.
 func (n *node) send(ctx context.Context, stream pb.Homeport_ExchangeClient) {
-	var last time.Time
-	alone := true
-	for n.signal(); ; {
+	timer := time.NewTimer(0)
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.wake:
+		case <-timer.C:
 		}
-		if !alone || n.owed.Load() > 1 {
-			time.Sleep(sendGap - time.Since(last))
-		}
-		for more := true; more; {
-			var frame codec.Frame
-			var count int
-			if frame, count, more = n.nextBatch(); frame == nil {
-				break
-			}
-			last, alone = time.Now(), count <= 1
+		frame, wait := n.nextBatch()
+		for ; frame != nil; frame, wait = n.nextBatch() {
 			if stream.SendMsg(frame) != nil {
 				return
 			}
+		}
+		if wait > 0 {
+			timer.Reset(wait)
 		}
 	}
 }
 
 // nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch. The frame is
-// nil if there is nothing to send, and empty for a ping.
-func (n *node) nextBatch() (frame codec.Frame, count int, more bool) {
+// empty for a ping, and nil if there is nothing to send, or nothing until after the wait.
+func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ping {
 		n.ping = false
-		return codec.Frame{}, 0, true
+		return codec.Frame{}, 0
 	}
-	size := 0
+	if len(n.queue) == 0 {
+		return nil, 0
+	}
+	if wait = n.due - clock(); wait > 0 && len(n.queue) < batchRequests {
+		return nil, wait
+	}
+	count, size := 0, 0
 	for count < min(len(n.queue), batchRequests) && size < batchBytes {
 		size += len(n.queue[count].encoded) + requestOverhead
 		count++
-	}
-	if count == 0 {
-		return nil, 0, false
 	}
 	frame = make(codec.Frame, 0, size)
 	for _, k := range n.queue[:count] {
@@ -184,7 +179,8 @@ func (n *node) nextBatch() (frame codec.Frame, count int, more bool) {
 		frame = appendRequest(frame, k.encoded, n.lastID)
 	}
 	n.queue = slices.Delete(n.queue, 0, count)
-	return frame, count, len(n.queue) > 0
+	n.boarding.Store(len(n.queue) > 0)
+	return frame, 0
 }
 
 const (

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A packet costs a node far more than a request in it does, so a busy client sends batches to a
+// timetable. A write can only go to the leader, and leaves soon. A read can go to any copy, so it
+// boards whichever batch is about to leave for one of them, and the copies share one timetable.
+const (
+	writeGap = time.Millisecond
+	readGap  = 2 * time.Millisecond
+	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
+	spareBatches = 3
+	// A copy that owes this many more answers than another is not boarded.
+	lagCalls = 64
+)
+
+var start = time.Now()
+
+func clock() time.Duration { return time.Since(start) }
+
+// timetable spaces batches out. It holds when the next would leave if none had left ahead of time.
+type timetable struct{ next atomic.Int64 }
+
+// book returns when a new batch leaves.
+func (t *timetable) book(now, gap time.Duration) time.Duration {
+	for {
+		was := t.next.Load()
+		slot := max(time.Duration(was), now)
+		// A batch that leaves early for another reason keeps its slot, so bookings could run far ahead.
+		if t.next.CompareAndSwap(was, int64(min(slot, now+spareBatches*gap)+gap)) {
+			return slot - spareBatches*gap
+		}
+	}
+}
+
+// schedule sees that the queue leaves in time for the call that has just joined it. The lock is held.
+func (n *node) schedule(k *call) {
+	first := len(n.queue) == 1
+	if !first && (n.writing || !k.traits.writes) && len(n.queue) != batchRequests {
+		return
+	}
+	now, copies := clock(), n.region.routes.Load().copies(k.tenant)
+	due := now
+	switch {
+	case n.alone(copies):
+	case k.traits.writes:
+		due = n.writes.book(now, writeGap)
+	default:
+		due = n.firstOf(copies).reads.book(now, readGap)
+	}
+	if first || due < n.due {
+		n.due = due
+	}
+	n.writing = k.traits.writes || n.writing && !first
+	n.boarding.Store(true)
+	n.signal()
+}
+
+// alone reports whether the call is the only one under way to its copies. Nothing would join it.
+func (n *node) alone(copies []*node) bool {
+	owed := n.owed.Load()
+	for _, other := range copies {
+		if other != n {
+			owed += other.owed.Load()
+		}
+	}
+	return owed <= 1
+}
+
+func (n *node) firstOf(copies []*node) *node {
+	for _, other := range copies {
+		if other.address < n.address {
+			n = other
+		}
+	}
+	return n
+}
+
+func (n *node) lagsBehind(copies []*node) bool {
+	for _, other := range copies {
+		if other.health() == answering && n.owed.Load() > 2*other.owed.Load()+lagCalls {
+			return true
+		}
+	}
+	return false
+}
