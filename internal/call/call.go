@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	gap         = 500 * time.Microsecond
+	gap         = 2 * time.Millisecond
 	packetBytes = 1 << 20
 )
 

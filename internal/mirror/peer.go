@@ -10,7 +10,7 @@ import (
 
 const (
 	// envelopeGap is what the link may add to lag under load, to save packets and commits.
-	envelopeGap   = 5 * time.Millisecond
+	envelopeGap   = 10 * time.Millisecond
 	envelopeBytes = 1 << 20
 	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
 	beatSlack   = 200 * time.Millisecond

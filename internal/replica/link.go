@@ -11,9 +11,9 @@ import (
 
 const (
 	// sendGap is the least time between two batches to one peer. An idle link sends at once.
-	sendGap = 500 * time.Microsecond
+	sendGap = time.Millisecond
 	// commitWait is how long news of a commit waits for a batch to ride in.
-	commitWait = 1500 * time.Microsecond
+	commitWait = 3 * time.Millisecond
 	// batchBytes is the size at which a batch goes without waiting.
 	batchBytes = 1 << 20
 )

@@ -48,12 +48,15 @@ const (
 const (
 	recordHeader  = 12
 	spareSegments = 3
+	growthBytes   = 256 << 10
 )
 
 type segment struct {
 	number uint32
 	size   uint32
-	file   vfs.File // set by the sync that first writes to it
+	// Only a sync sets these.
+	file   vfs.File
+	length int64
 }
 
 // location is where a record is.
@@ -158,25 +161,32 @@ func (s *logStore) seal() (work func() error, done func()) {
 
 func (s *logStore) write(w write) (err error) {
 	if w.segment.file == nil {
-		if w.segment.file, err = s.create(w.segment.number); err != nil {
+		if w.segment.file, w.segment.length, err = s.create(w.segment.number); err != nil {
 			return err
 		}
 	}
-	if _, err := w.segment.file.WriteAt(w.data, int64(w.offset)); err != nil {
+	// A sync that makes a file longer also waits for the file system's journal, and so for whatever
+	// the store is writing. A new file is therefore grown in strides, with zeros, which read as the end.
+	data := w.data
+	if end := int64(w.offset) + int64(len(data)); end > w.segment.length {
+		data = append(data, make([]byte, min(growthBytes, s.segmentBytes/4))...)
+		w.segment.length = int64(w.offset) + int64(len(data))
+	}
+	if _, err := w.segment.file.WriteAt(data, int64(w.offset)); err != nil {
 		return err
 	}
 	return w.segment.file.SyncData()
 }
 
-func (s *logStore) create(number uint32) (file vfs.File, err error) {
+func (s *logStore) create(number uint32) (file vfs.File, length int64, err error) {
 	if len(s.spares) > 0 {
 		spare := s.spares[0]
 		s.spares = s.spares[1:]
-		file, err = spare.file, s.fs.Rename(s.path(spare.number), s.path(number))
+		file, length, err = spare.file, spare.length, s.fs.Rename(s.path(spare.number), s.path(number))
 	} else {
 		file, err = s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
 	}
-	return file, errors.Join(err, syncFolder(s.fs, s.dir))
+	return file, length, errors.Join(err, syncFolder(s.fs, s.dir))
 }
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
