@@ -104,6 +104,9 @@ func (c *Core) Submit(actor string, requests []*pb.Request, reply func(*pb.Respo
 // Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.
 func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready() }
 
+// Pressure says how the node's disk is coping. Safe from any goroutine.
+func (c *Core) Pressure() replica.Pressure { return c.host.Pressure() }
+
 // Credential returns the credential whose secret has this hash, or nil. Safe from any goroutine.
 func (c *Core) Credential(secretHash [32]byte) *pb.Credential {
 	return c.directory.Credential(secretHash)

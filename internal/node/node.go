@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +23,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/memory"
+	"tidewell.dev/homeport/internal/pace"
 	"tidewell.dev/homeport/internal/process"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -33,6 +36,7 @@ type node struct {
 	config  Config
 	token   string
 	traffic traffic
+	core    atomic.Pointer[core.Core]
 }
 
 // Run is a node's process. It returns when ctx ends.
@@ -65,6 +69,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		p.Close(func() {})
 		return err
 	}
+	n.core.Store(running)
 	n.registry.MustRegister(&gauges{process: p, core: running})
 	err = n.serve(ctx, running)
 	p.Close(func() { err = errors.Join(err, running.Close()) })
@@ -95,13 +100,21 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		url = "https://" + n.HTTP
 	}
 	return core.Start(p, core.Config{
-		FS: vfs.Default, Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
+		FS: pace.New(vfs.Default, n.debt), Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
 		Traffic: n.traffic.read,
 	})
+}
+
+// debt is the store's. A node that is starting has no clients to yield to.
+func (n *node) debt() int {
+	if running := n.core.Load(); running != nil && running.Ready() {
+		return running.Pressure().Debt
+	}
+	return math.MaxInt
 }
 
 // serve answers clients until ctx ends or a listener fails.

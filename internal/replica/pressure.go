@@ -8,6 +8,8 @@ type Pressure struct {
 	Stalled bool
 	// Strained says that compaction is behind, and background work should yield.
 	Strained bool
+	// Debt is how far flushes and compactions are behind. It is zero while they keep up.
+	Debt int
 	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say.
 	DiskFree, DiskTotal uint64
 }
@@ -28,7 +30,10 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	wasFull := p.DiskFull
 	h.offLoop(func() error {
-		p.Strained = h.store.db.Metrics().Levels[0].Sublevels >= strainedSublevels
+		metrics := h.store.db.Metrics()
+		sublevels := int(metrics.Levels[0].Sublevels)
+		p.Strained = sublevels >= strainedSublevels
+		p.Debt = max(0, sublevels-strainedSublevels/4) + strainedSublevels*max(0, int(metrics.MemTable.Count)-2)
 		f := h.folder
 		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil {
 			p.DiskFree, p.DiskTotal = usage.AvailBytes, usage.TotalBytes

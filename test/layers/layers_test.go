@@ -21,7 +21,7 @@ var rows = [][]string{
 	{"history", "snapshot"},
 	{"local", "node"},
 	{"api", "console", "client", "process", "sim"},
-	{"auth", "certs", "clock", "codec", "memory", "core"},
+	{"auth", "certs", "clock", "codec", "memory", "pace", "core"},
 	{"router"},
 	{"failover", "mirror", "witness"},
 	{"shard"},
