@@ -74,7 +74,7 @@ const (
 // Open opens the data folder and every copy in it.
 func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
-	h.syncer = syncer{host: h, open: 1, throttle: machine.NewThrottle(m, syncGap, h.syncer.sync)}
+	h.syncer = syncer{host: h, open: 1}
 	h.pressure.Store(&Pressure{})
 
 	var err error

@@ -13,7 +13,7 @@ const (
 	// sendGap is the least time between two batches to one peer. An idle link sends at once.
 	sendGap = time.Millisecond
 	// commitWait is how long news of a commit waits for a batch to ride in.
-	commitWait = 3 * time.Millisecond
+	commitWait = 1500 * time.Microsecond
 	// batchBytes is the size at which a batch goes without waiting.
 	batchBytes = 1 << 20
 )

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// syncGap is the least time between the starts of two syncs, each of which costs as much as several packets.
-	syncGap = time.Millisecond
-
 	// unsyncedBytes and heldMessages bound what piles up behind a disk that hangs.
 	unsyncedBytes = 64 << 20
 	heldMessages  = 1 << 18
@@ -27,8 +24,7 @@ const (
 // syncer makes the log durable for all groups at once. One sync is under way at a time, and what is
 // written meanwhile shares the next. Syncs are numbered from 1.
 type syncer struct {
-	host     *Host
-	throttle *machine.Throttle
+	host *Host
 
 	open    uint64 // the sync that will cover what is written now
 	wanted  uint64
@@ -90,14 +86,7 @@ func (s *syncer) start() {
 	if s.busySince != 0 || s.wanted < s.open {
 		return
 	}
-	s.throttle.Kick()
-}
-
-func (s *syncer) sync() {
 	h := s.host
-	if h.closed {
-		return
-	}
 	number, bytes, began := s.open, s.bytes, h.m.Now()
 	s.open++
 	s.busySince = h.now
