@@ -1,4 +1,4 @@
-.PHONY: build generate test unit processes torture lint generated alerts model schemathesis simulate
+.PHONY: build generate test unit processes torture lint generated alerts model schemathesis simulate simulated
 
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
@@ -11,14 +11,18 @@ generate:
 	go tool -modfile=tools/go.mod buf generate
 
 # Needs Go, and a C compiler for the race detector.
-test: generated lint unit processes
+test: generated lint unit simulated processes
 
 unit:
 	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v /test/)
 
+# A few simulated runs, and every seed that ever failed. A run has one thread, so there is no race to detect.
+simulated:
+	go test ./test/simulation
+
 # Tests on clusters of real processes. They queue for cores among themselves: see test/harness.
 processes:
-	go test -race -timeout 120m ./test/...
+	go test -race -timeout 120m $$(go list ./test/... | grep -v /simulation)
 
 # Seeded, overlapping faults on real processes. MODE is witness, two-sites or both. See docs/testing.md.
 torture: DURATION ?= 10m

@@ -1,0 +1,51 @@
+# Bugs found by simulation
+
+The simulator runs the real core on fake time, network and disks; [docs/testing.md](../docs/testing.md) describes it.
+Of its first 600 seeds, 41 failed. Every seed below is kept in `test/simulation/testdata/seeds.txt`.
+
+Each run draws only a few kinds of fault, and strikes with them often. A run costs about half a second of one core,
+and its profile is flat: a third is Raft's turns and the applying of entries.
+
+## In the system
+
+| Seeds | What went wrong | The mend |
+|---|---|---|
+| 1753 | **A truthful vouch for disks erased committed writes.** A copy was away while the members changed. It counted a former voter, which had no copy, toward its majority, and the one real holder was erased as left behind. | Under a vouch, heed any copy that names this one in a later roster. |
+| 793, 1538 | **Two writers after a truthful `confirm_down`.** West was isolated and taken over, then East died. West did not know, and the lease that the operator's word gave it covered its old epochs. | A region whose lease had lapsed leaves a term out, writes nothing until it has taken over, and raises its own tenants' epochs too. |
+| 1702 | **A re-seed wiped `both` writes.** The ruler came from old disks, and only the deposed region still had those entries, in its inbox. | Salvage the inbox too. |
+| 180, 3025 | A loss went unreported: the ruler's own, and one whose rejoin entry was stranded in its turn. | Record both. |
+| 1, 94, 415 | A re-seed gave a log's offsets to new entries, and its readers were not told. | Salvaged entries stay at their offsets, flagged. |
+| 1478 | A shard took over in the middle of its own re-seed, and an item that had been replayed left the ledger. Our own mend of a hole that the model found had allowed this. | No takeover once a re-seed has begun. |
+| 869 | A second takeover came before a stranded write was matched with its retry. It stayed open, to be replayed twice once its key expired. | Match older items again when the cut closes. |
+| 82, 216, 480 | A restarted node passed a read to a replaced leader, and showed less than before. A test on real processes found it in the same minutes. | Such a read is a quorum read. |
+| 117, 581 | A restart entry took its time from the command before it in the batch, so copies differed. | It has none. |
+| 113, 153 | A hello that left before a re-seed ended started it again, five times a second for 25 s. | Ask whether the inbox has the salvage's entry, which stays true. |
+| 2002, 2142 | A twin came back with empty disks and a lower Raft term. Its hellos were dropped as a replaced leader's, while its heartbeats kept that belief alive. | Always hear the node that is the twin. |
+
+## Not mended
+
+- A ruler past its log's budget drops the log. If the deposed region then takes over, those writes reach no ledger, though no
+  disk was lost. The simulator allows it only with a tiny budget, for a region that ruled, and with a loss window.
+- Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`. If its
+  very incarnation was forgotten it says `not_caught_up`, until the log has grown past it.
+- A shard whose ruler dies for good in the middle of its re-seed has nothing to go on with. The simulator always brings the ruler back.
+
+## In the judges
+
+About as many failures were the checker's. It took a branch to be of one epoch, though a region may take over and then lose to its
+rival. It confused two deletes in one slot. It forgot that a forced replay may share its key, and that what a takeover said may be
+undone with it. Three were the simulator's: it read a copy that only lagged, called a cut silent while earlier messages were
+still arriving, and observed the end while a request was 33 s on its way.
+
+## Can it fail?
+
+Bugs planted by hand, each on 300 seeds:
+
+| The bug | Seeds that failed |
+|---|---|
+| The survivor waits half a lease | 5 |
+| A copy keeps no floor after comparing | 3 |
+| A follower acknowledges before its fsync | 1 |
+| No check of the lease after the commit | 0 |
+
+A write is in flight for a millisecond or two, so few faults struck one. Each fault is now preceded by a burst of requests.
