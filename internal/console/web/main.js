@@ -1,8 +1,80 @@
-// Asks for a token, and shows this region's status.
-const token = Object.assign(document.createElement('input'), { type: 'password', placeholder: 'Token' });
-const status = document.createElement('pre');
-token.onchange = async () => {
-  const answer = await fetch('/v1/status', { headers: { Authorization: `Bearer ${token.value}` } });
-  status.textContent = JSON.stringify(await answer.json(), null, 2);
-};
-document.body.append(token, status);
+// Picks the page from the address, and draws the frame around it.
+// A page is a function that starts its requests and returns its view. Its signal ends when it is left.
+
+import { Cluster, regions } from './lib/cluster.js';
+import { h, mount, redraw } from './lib/dom.js';
+import { compact, since, title } from './lib/format.js';
+import { elsewhere, regionName, shown } from './lib/parts.js';
+import { session, signOut, takeTokenFromLink } from './lib/session.js';
+import { ledger } from './pages/ledger.js';
+import { overview } from './pages/overview.js';
+import { ownership } from './pages/ownership.js';
+import { signInForm } from './pages/signin.js';
+import { tenant } from './pages/tenant.js';
+import { tenants } from './pages/tenants.js';
+
+const sections = { overview, tenants, ownership, ledger };
+
+let cluster, signedIn, page;
+
+function route() {
+  takeTokenFromLink();
+  page?.visit.abort();
+  document.querySelector('dialog')?.close();
+  const [, first, name, search] = location.hash.match(/^#\/(\w*)\/?([^?]*)\??(.*)/) ?? [];
+  const section = Object.hasOwn(sections, first) ? first : 'overview';
+  const open = section === 'tenants' && name ? tenant : sections[section];
+  const visit = new AbortController();
+  const parameters = Object.fromEntries(new URLSearchParams(search));
+  page = { section, visit, view: session.token && open({ cluster, name, parameters, signal: visit.signal }) };
+  redraw();
+}
+
+function begin() {
+  signedIn?.abort();
+  signedIn = new AbortController();
+  cluster = session.token && new Cluster(signedIn.signal);
+  route();
+  document.querySelector('[autofocus]')?.focus();
+}
+
+function masthead() {
+  const open = cluster.status?.stranded_open;
+  return h('header.masthead', h('div',
+    h('a.brand', { href: '#/' }, h('img', { src: '/console/mark.svg', alt: '' }), 'Homeport'),
+    h('nav', { 'aria-label': 'Sections' }, Object.keys(sections).map(section => h('a',
+      { href: `#/${section}`, 'aria-current': section === page.section && 'page' },
+      title(section), section === 'ledger' && open > 0 && h('span.tally', compact(open))))),
+    h('p', cluster.status && ['You are in ', regionName(cluster.here)]),
+    h('button.quiet', { onclick: () => signOut() }, 'Sign out')));
+}
+
+function silence() {
+  const { problem, at } = cluster.near.status;
+  const others = regions.map(region => cluster.anotherNode(region));
+  return problem && h('.notice.bad.silence', { role: 'alert' },
+    h('p', h('strong', problem.message), ` What follows is ${since(at)} old.`),
+    h('.actions', others.map(node => elsewhere(node, `Go on at ${node?.name}`))));
+}
+
+function view() {
+  document.title = [session.token && title(page.section), cluster?.status && title(cluster.here), 'Homeport'].filter(Boolean).join(' · ');
+  if (!session.token) return signInForm();
+  return [masthead(), h('main', { key: page.visit, tabindex: -1 }, cluster.status ? [silence(), page.view()] : shown(cluster.near.status))];
+}
+
+session.addEventListener('change', begin);
+addEventListener('hashchange', () => {
+  route();
+  scrollTo(0, 0);
+  document.querySelector('main').focus({ preventScroll: true });
+});
+addEventListener('keydown', event => {
+  const search = document.querySelector('input[type=search]');
+  if (event.key === '/' && search && !event.target.closest('input, textarea, dialog')) {
+    event.preventDefault();
+    search.select();
+  }
+});
+begin();
+mount(document.getElementById('console'), view);

@@ -1,0 +1,82 @@
+// What this node knows of both regions. The other region is asked through this node and on its own
+// timer, so nothing here waits for it.
+
+import { get, watch } from './api.js';
+
+export const regions = ['east', 'west'];
+export const other = region => (region === 'east' ? 'west' : 'east');
+
+export const historySeconds = 600;
+/** A link that lags by less is in step. */
+export const steadyLagSeconds = 2;
+const trendMs = 5000;
+
+class Side {
+  /** One for each status that came, oldest first. */
+  samples = [];
+
+  constructor(far, signal) {
+    this.far = far;
+    this.status = watch(async () => this.#note(await get('status', { far })), { everyMs: 1000, signal });
+    this.nodes = watch(async () => (await get('nodes', { far, limit: 1000 })).items, { everyMs: 3000, signal });
+  }
+
+  /** The latest sample, unless the region has stopped answering. */
+  get now() { return this.status.fresh && this.samples.at(-1); }
+
+  #note(status) {
+    const at = Date.now();
+    const earlier = this.samples.findLast(sample => sample.at <= at - trendMs) ?? this.samples[0];
+    const slowest = field => Math.max(0, ...status.traffic.map(node => node[field])) / 1000;
+    this.samples.push({
+      at, lag: status.link.lag_seconds, backlog: status.link.backlog_events,
+      // Events a second by which the backlog shrinks, net of new writes.
+      gain: earlier && (earlier.backlog - status.link.backlog_events) / (at - earlier.at) * 1000,
+      writes: this.#rate(status, at, 'writes'), reads: this.#rate(status, at, 'reads'),
+      writeP99: slowest('write_p99_ms'), readP99: slowest('read_p99_ms'),
+    });
+    while (this.samples[0].at < at - historySeconds * 1000) this.samples.shift();
+    return status;
+  }
+
+  // Counters are compared node by node, or one that restarted or came back would look like a burst.
+  #rate(status, at, counter) {
+    if (!this.status.fresh) return undefined;
+    const before = new Map(this.status.value.traffic.map(node => [node.node, node[counter]]));
+    const added = status.traffic.reduce((sum, node) => sum + Math.max(0, node[counter] - (before.get(node.node) ?? Infinity)), 0);
+    return added / (at - this.status.at) * 1000;
+  }
+}
+
+export class Cluster {
+  constructor(signal) {
+    this.near = new Side(false, signal);
+    this.far = new Side(true, signal);
+  }
+
+  /** This region's last status. Pages are shown only once there is one. */
+  get status() { return this.near.status.value; }
+  get here() { return this.status.region; }
+  get there() { return other(this.here); }
+
+  side(region) { return region === this.here ? this.near : this.far; }
+
+  /** How many tenants a region owns, as this one knows it. */
+  owned(region) {
+    const { tenants, tenants_owned: ours } = this.status;
+    return region === this.here ? ours : tenants - ours;
+  }
+
+  /** Seconds until what a region had to send at a sample has arrived: Infinity if it is not gaining. */
+  drainSeconds(region, sample) {
+    const { lag } = this.side(other(region)).samples.findLast(({ at }) => Math.abs(at - sample.at) < 1500) ?? {};
+    if (sample.backlog === 0 || lag < steadyLagSeconds) return 0;
+    if (sample.gain === undefined) return undefined;
+    return sample.gain > 0 ? sample.backlog / sample.gain : Infinity;
+  }
+
+  /** A node of the region that was up when last heard of, other than the one that served this page. */
+  anotherNode(region) {
+    return this.side(region).nodes.value?.find(node => node.state === 'up' && /^https?:/.test(node.http) && node.http !== location.origin);
+  }
+}

@@ -1,0 +1,70 @@
+// Documents are handled as the text that was saved. JSON.parse would round 9007199254740993, and the
+// ledger would show a value that nobody wrote.
+
+const tokensOf = text => text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s"{}[\]:,]+/g);
+const nesting = { '{': 1, '[': 1, '}': -1, ']': -1 };
+const documentNames = new Set(['"before"', '"value"', '"current"']);
+
+/** Parses an answer of the ledger, leaving each document a string, or null if it is absent. */
+export function parseLedger(text) {
+  const tokens = tokensOf(text);
+  let [quoted, copied, previous] = ['', 0, ''];
+  for (const { 0: token, index } of tokens) {
+    if (token === ':' && documentNames.has(previous)) {
+      const end = endOfValue(tokens);
+      const document = text.slice(index + 1, end);
+      quoted += text.slice(copied, index + 1) + (document === 'null' ? document : JSON.stringify(document));
+      copied = end;
+      previous = '';
+    } else {
+      previous = token;
+    }
+  }
+  return JSON.parse(quoted + text.slice(copied));
+}
+
+function endOfValue(tokens) {
+  for (let depth = 0; ;) {
+    const { 0: token, index } = tokens.next().value;
+    depth += nesting[token] ?? 0;
+    if (depth === 0) return index + token.length;
+  }
+}
+
+/** Maps the path of each of a document's leaves, such as lines[0].crates, to its text. */
+function fieldsOf(document) {
+  const fields = new Map();
+  const open = []; // the containers around the token
+  const pathHere = () => {
+    const { path, name, index } = open.at(-1) ?? {};
+    if (path === undefined) return '';
+    if (index !== undefined) return `${path}[${index}]`;
+    return /^"[\w-]+"$/.test(name) ? `${path}${path && '.'}${name.slice(1, -1)}` : `${path}[${name}]`;
+  };
+  let previous;
+  for (const [token] of tokensOf(document ?? '')) {
+    const inside = open.at(-1);
+    if (nesting[token] > 0) {
+      open.push({ path: pathHere(), index: token === '[' ? 0 : undefined });
+    } else if (nesting[token] < 0) {
+      open.pop();
+      if (nesting[previous] > 0) fields.set(pathHere(), previous + token);
+    } else if (token === ',') {
+      if (inside.index !== undefined) inside.index++;
+    } else if (token !== ':') {
+      if (inside && inside.index === undefined && previous !== ':') inside.name = token;
+      else fields.set(pathHere(), token);
+    }
+    previous = token;
+  }
+  return fields;
+}
+
+/** Lines documents up field by field. Returns the rows in which they differ, and how many others there are. */
+export function compare(documents) {
+  const fields = documents.map(fieldsOf);
+  const paths = new Set(fields.flatMap(each => [...each.keys()]));
+  const rows = [...paths].map(path => ({ path, texts: fields.map(each => each.get(path)) }));
+  const differing = rows.filter(({ texts }) => texts.some(text => text !== texts[0]));
+  return { differing, same: rows.length - differing.length };
+}

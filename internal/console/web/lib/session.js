@@ -1,0 +1,43 @@
+// The operator's token. It lasts as long as the tab, and leaves it only for a node of this cluster.
+
+const stored = 'homeport.token';
+
+export const session = Object.assign(new EventTarget(), {
+  token: sessionStorage.getItem(stored),
+  /** Why the operator was signed out, if not by choice. */
+  refusal: '',
+});
+
+function change(token, refusal) {
+  if (token) sessionStorage.setItem(stored, token);
+  else sessionStorage.removeItem(stored);
+  Object.assign(session, { token, refusal }).dispatchEvent(new Event('change'));
+}
+
+export const signIn = token => change(token, '');
+export const signOut = (refusal = '') => change(null, refusal);
+
+/** Signs in from a link that ends in #token=..., and takes that out of the address bar. */
+export function takeTokenFromLink() {
+  const [, token] = location.hash.match(/^#token=(.+)/) ?? [];
+  if (token) {
+    history.replaceState(null, '', '/#/');
+    signIn(decodeURIComponent(token));
+  }
+}
+
+// Another node is another origin. Its tab gets the token by message, so that no address ever holds it.
+const opened = new WeakMap();
+
+/** Opens another node's console in a new tab. A token that came over TLS does not go on without it. */
+export function openElsewhere(url) {
+  const { origin, protocol } = new URL(url);
+  const tab = window.open(url);
+  if (tab && protocol === location.protocol) opened.set(tab, origin);
+}
+
+addEventListener('message', ({ source, origin, data }) => {
+  if (data === 'token?' && opened.get(source) === origin) source.postMessage({ token: session.token }, origin);
+  else if (source && source === window.opener && !session.token && typeof data?.token === 'string') signIn(data.token);
+});
+if (!session.token) window.opener?.postMessage('token?', '*');

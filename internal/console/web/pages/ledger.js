@@ -1,0 +1,133 @@
+// The ledger, tenant by tenant and a page at a time. It is read once, so that nothing moves under a
+// hand that is about to decide.
+
+import { getPage, post, query, watch } from '../lib/api.js';
+import { confirm } from '../lib/dialog.js';
+import { parseLedger } from '../lib/documents.js';
+import { h, redraw } from '../lib/dom.js';
+import { count, moment, plural } from '../lib/format.js';
+import { badge, empty, filter, heading, pager, search, shown, tenantLink, trouble } from '../lib/parts.js';
+import { comparison } from './comparison.js';
+
+const states = { open: 'Open', replayed: 'Replayed', discarded: 'Discarded', superseded: 'Superseded', any: 'All' };
+
+const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, state: state !== 'any' && state, cursor, limit }, parseLedger);
+const resolve = (item, how, body) => post(`stranded/${item.id}/${how}`, body, parseLedger);
+
+export function ledger({ cluster, parameters: { tenant = '', state = 'open', cursor } }) {
+  const page = watch(() => list(tenant, state, cursor, 25));
+
+  /** A decided item stays where it is, and its neighbours learn what its records now hold. */
+  function learn(resolved) {
+    const current = new Map(resolved.ops.map(op => [op.key, op.current]));
+    for (const item of page.value.items.filter(each => each.tenant === resolved.tenant)) {
+      if (item.id === resolved.id) Object.assign(item, resolved, { problem: null });
+      item.ops = item.ops.map(op => (current.has(op.key) && current.get(op.key) !== op.current ? { ...op, current: current.get(op.key) } : op));
+    }
+    redraw();
+  }
+  const group = ([name, items]) => h('section.stranded-group', { key: name },
+    h('header', h('h2', tenantLink(name)), items.some(item => item.state === 'open') && h('.actions',
+      h('button.quiet', { onclick: () => resolveAll(name, 'replay', learn) }, 'Replay all…'),
+      h('button.quiet', { onclick: () => resolveAll(name, 'discard', learn) }, 'Discard all…'))),
+    items.map((item, i) => stranded(item, items.slice(0, i), learn)));
+  const groups = ({ items, next }) => [
+    items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : h('.panel', empty('No such stranded writes.')),
+    pager('#/ledger', { tenant, state }, cursor, next),
+  ];
+  return () => [
+    heading('Ledger', `Writes that a takeover undid before they had left their region. ${plural(cluster.status.stranded_open, 'awaits', 'await')} a decision.`,
+      h('button', { onclick: page.refresh }, 'Refresh')),
+    h('.toolbar',
+      search('Only one tenant, by its whole name', tenant, name => { location.hash = `#/ledger${query({ tenant: name, state })}`; }),
+      filter('#/ledger', { tenant, state }, 'state', states)),
+    shown(page, groups),
+  ];
+}
+
+function stranded(item, earlier, learn) {
+  const open = item.state === 'open';
+  const changed = item.ops.filter(op => op.current !== op.before);
+  const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => changed.some(({ key }) => key === op.key)));
+  const contested = changed.length > 0 || item.problem?.code === 'precondition_failed';
+  let advice = 'Nothing has touched its records since.';
+  if (changed.length) advice = awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'Written to since: a replay would overwrite that.';
+  if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
+
+  const replay = () => resolve(item, 'replay', {}).then(learn, problem => {
+    item.problem = problem;
+    redraw();
+  });
+  return h('article.panel.stranded', { key: item.id },
+    h('header',
+      h('div', h('h3', `Seq ${count(item.seq)}`), badge(item.state), h('span', { class: open && contested ? 'warn' : 'aside', role: 'status' }, advice)),
+      open && h('.actions',
+        h('button', { onclick: () => discard(item, learn) }, 'Discard…'),
+        contested ? h('button', { onclick: () => force(item, learn) }, 'Replay anyway…') : h('button.primary', { onclick: replay }, 'Replay'))),
+    trouble(item.problem),
+    comparison(item),
+    h('p.aside', `Written ${moment(item.written_unix_ms)} under epoch ${item.epoch} · stranded in term ${item.term}`,
+      item.idempotency_key && [' · idempotency key ', h('span.name', item.idempotency_key)]));
+}
+
+function discard(item, learn) {
+  confirm(() => ({
+    name: `Discard seq ${count(item.seq)} of ${item.tenant}`,
+    verb: 'Discard',
+    body: () => h('p', 'Its client was told that this write was saved. It stays in the ledger, but can no longer be replayed.'),
+    act: () => resolve(item, 'discard').then(learn),
+  }));
+}
+
+function force(item, learn) {
+  confirm(() => ({
+    name: `Replay seq ${count(item.seq)} of ${item.tenant} anyway`,
+    verb: 'Overwrite',
+    body: () => h('p', `The stranded write replaces whatever its ${item.ops.length > 1 ? 'records hold' : 'record holds'} now, whole. Nothing is merged.`),
+    act: () => resolve(item, 'replay', { force: true }).then(learn),
+  }));
+}
+
+/** Decides all of a tenant's open writes, in the order they were written. It never forces one. */
+function resolveAll(tenant, how, learn) {
+  const replays = how === 'replay';
+  const run = { done: 0, left: 0, ended: false };
+  async function work(open) {
+    let cursor;
+    do {
+      const page = await list(tenant, 'open', cursor, 100);
+      for (const item of page.items) {
+        if (open.aborted) return;
+        try {
+          const resolved = await resolve(item, how, replays ? {} : undefined);
+          run.done++;
+          learn(resolved);
+        } catch (problem) {
+          if (problem.code !== 'precondition_failed') throw problem;
+          run.left++;
+        }
+      }
+      cursor = page.next;
+    } while (cursor);
+  }
+  const outcome = () => h('.outcome', { role: 'status' },
+    h('p', badge(run.problem ? 'failed' : run.ended ? 'done' : 'running'), ` ${plural(run.done, 'write')} ${how}ed.`),
+    run.left > 0 && h('p', `${plural(run.left, 'write')} left open, since the records have changed.`),
+    !run.ended && h('p.aside', 'It stops if you close this.'),
+    trouble(run.problem));
+  confirm(open => ({
+    name: `${replays ? 'Replay' : 'Discard'} all open writes of ${tenant}`,
+    verb: replays ? 'Replay all' : 'Discard all',
+    phrase: !replays && 'discard all',
+    body: () => h('p', 'This includes any on other pages. ', replays
+      ? 'They are made again in their order. One whose records have changed since is left open.'
+      : 'Their clients were told that they were saved. They stay in the ledger, but can no longer be replayed.'),
+    act() {
+      work(open).catch(problem => { run.problem = problem; }).then(() => {
+        run.ended = true;
+        redraw();
+      });
+      return outcome;
+    },
+  }));
+}

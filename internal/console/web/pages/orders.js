@@ -1,0 +1,100 @@
+// The three ways that tenants change hands. Each is an order to this region.
+
+import { get, post, watch } from '../lib/api.js';
+import { confirm } from '../lib/dialog.js';
+import { h, redraw } from '../lib/dom.js';
+import { count, duration, plural, title } from '../lib/format.js';
+import { badge, fact, prose, shown, trouble } from '../lib/parts.js';
+
+export function progress({ state, done, total }) {
+  return h('.progress', { class: state },
+    h('progress', { max: total || 1, value: total ? done : +(state === 'done'), 'aria-label': 'Tenants moved' }),
+    h('span', `${count(done)} of ${plural(total, 'tenant')}`));
+}
+
+/** Gives an order, and returns a view of its operation. */
+async function follow(path, order, open) {
+  const started = await post(path, order);
+  const ended = new AbortController();
+  const operation = watch(async () => {
+    const latest = await get(`operations/${started.id}`);
+    if (latest.state !== 'running') ended.abort();
+    return latest;
+  }, { everyMs: 250, signal: AbortSignal.any([open, ended.signal]) });
+  return () => {
+    const latest = operation.value ?? started;
+    return h('.outcome', { role: 'status' },
+      h('p', badge(latest.state), h('span.aside', ` Operation ${latest.id}`)),
+      progress(latest),
+      latest.detail && h('p', prose(`${latest.detail}.`)),
+      latest.state === 'running' && h('p.aside', 'It goes on if you close this.'),
+      trouble(operation.problem));
+  };
+}
+
+export function move({ here, there }, chosen) {
+  let tenants = chosen;
+  const oninput = ({ target }) => {
+    tenants = target.value.split(/[\s,]+/).filter(Boolean);
+    redraw();
+  };
+  confirm(open => ({
+    name: `Move ${chosen.length === 1 ? chosen[0] : 'tenants'} to ${title(there)}`,
+    verb: 'Move',
+    body: () => [
+      h('p', `${title(there)} becomes home and owner. Writes pause for a moment while ${title(here)} hands over, and none is stranded.`),
+      chosen.length !== 1 && h('label.field', `Tenants that ${title(here)} owns, one a line`,
+        h('textarea', { rows: 6, spellcheck: 'false', oninput }, chosen.join('\n'))),
+    ],
+    ready: () => tenants.length > 0,
+    act: () => follow('moves', { to: there, tenants }, open),
+  }));
+}
+
+export function failback(cluster) {
+  const { here, there } = cluster;
+  confirm(open => ({
+    name: `Fail back to ${title(there)}`,
+    verb: 'Fail back',
+    body: () => h('p', `${title(here)} hands back the ${plural(cluster.status.tenants_away, 'tenant')} whose home is ${title(there)}. `,
+      'Each one’s writes pause for a moment, and none is stranded.'),
+    act: () => follow('failbacks', { to: there }, open),
+  }));
+}
+
+export function failover({ there }) {
+  confirm(open => {
+    // What is at risk grows while the operator reads, so the dry run is repeated.
+    const plan = watch(() => post('failovers', { from: there, dry_run: true }).catch(problem => {
+      throw Object.assign(problem, { uncertain: false });
+    }), { everyMs: 3000, signal: open });
+    let down = false;
+    const onchange = ({ target }) => {
+      down = target.checked;
+      redraw();
+    };
+    const needsWord = () => plan.value?.needs_confirm_down === true;
+    return {
+      name: `Take over from ${title(there)}`,
+      verb: 'Take over',
+      phrase: `take over from ${there}`,
+      body: () => [
+        shown(plan, dryRun),
+        needsWord() && h('label.check', h('input', { type: 'checkbox', checked: down, onchange }), `I have made sure that ${title(there)} is down, and not only cut off.`),
+      ],
+      ready: () => Boolean(plan.fresh) && (down || !needsWord()),
+      act: () => follow('failovers', { from: there, confirm_down: down && needsWord() }, open),
+    };
+  });
+}
+
+function dryRun({ from, tenants, events_at_risk, seconds_at_risk, warnings, tenant_names }) {
+  return h('.dry-run',
+    h('p', 'This is a dry run. Nothing has changed yet.'),
+    h('dl.facts', fact('Tenants that move', count(tenants)), fact('Known to be missing', plural(events_at_risk, 'event')), fact('Writes at risk', `The last ${duration(seconds_at_risk)}`)),
+    h('p', `Whatever ${title(from)} acknowledged and has not sent will be stranded: undone, and kept in the ledger for you to replay or discard.`),
+    warnings.map(warning => h('p.notice.warn', prose(`${warning}.`))),
+    tenant_names.length > 0 && h('details',
+      h('summary', tenant_names.length < tenants ? `The first ${count(tenant_names.length)} of the tenants` : 'Which tenants'),
+      h('p.name', { tabindex: 0 }, tenant_names.join(', '))));
+}

@@ -1,0 +1,55 @@
+// One tenant: where it belongs, who writes it, how far each region has got, and its epochs.
+
+import { get, query, watch } from '../lib/api.js';
+import { regions } from '../lib/cluster.js';
+import { h } from '../lib/dom.js';
+import { count, moment, plural, title } from '../lib/format.js';
+import { elsewhere, empty, fact, heading, panel, regionName, shown, table } from '../lib/parts.js';
+import { move } from './orders.js';
+
+const causes = { creation: 'Created', move: 'Planned move', takeover: 'Takeover', raise: 'Raised past a rival’s epoch' };
+
+export function tenant({ cluster, name: spelled, signal }) {
+  const name = new URLSearchParams(`name=${spelled}`).get('name');
+  const [near, far] = [false, true].map(far => watch(() => get(`tenants/${encodeURIComponent(name)}`, { far }), { everyMs: 1000, signal }));
+
+  const whereabouts = ({ home, owner }) => (home === owner ? `At home in ${title(home)}.` : `${title(owner)} takes its writes, but its home is ${title(home)}.`);
+  const mover = ({ owner }) => (owner === cluster.here
+    ? h('button', { onclick: () => move(cluster, [name]) }, `Move to ${title(cluster.there)}…`)
+    : cluster.far.status.fresh && elsewhere(cluster.anotherNode(owner), `Move it from ${title(owner)}’s console`));
+  return () => [
+    heading(h('span.name', name), near.value && whereabouts(near.value),
+      h('a.button', { href: `#/ledger${query({ tenant: name, state: 'any' })}` }, 'Its ledger'), near.value && mover(near.value)),
+    shown(near, ({ history = [], seq }) => [
+      h('.columns', regions.map(region => (region === cluster.here ? position(region, near, far) : position(region, far, near)))),
+      panel('Epochs', timeline(history), epochs(history, seq)),
+    ]),
+  ];
+}
+
+function position(region, { fresh: known, problem }, { fresh: theirs }) {
+  const name = ['As ', regionName(region), ' knows it'];
+  if (!known) return panel(name, empty(problem?.message ?? 'Loading…'));
+  const gap = theirs && theirs.seq - known.seq;
+  let standing = known.owner === region ? 'takes its writes' : 'follows the owner';
+  if (theirs && known.owner !== region) standing = gap > 0 ? `${plural(gap, 'write')} behind` : 'in step';
+  return panel(name,
+    h('p.figure', h('strong', `Seq ${count(known.seq)}`), ` ${standing}`),
+    h('dl.facts', fact('Home', regionName(known.home)), fact('Owner', regionName(known.owner)), fact('Epoch', count(known.epoch))));
+}
+
+/** Each epoch is as wide as it was long, but never too narrow for its name. */
+function timeline(history) {
+  const lasted = i => Math.max(1, (history[i + 1]?.unix_ms ?? Date.now()) - history[i].unix_ms);
+  return h('.timeline', { 'aria-hidden': 'true' },
+    history.map(({ epoch, owner }, i) => h('span', { class: owner, style: `flex-grow: ${lasted(i)}` }, epoch)));
+}
+
+function epochs(history, lastSeq) {
+  const rows = history.map(({ epoch, owner, cause, unix_ms, after_seq }, i) => {
+    const last = history[i + 1]?.after_seq ?? lastSeq;
+    const writes = last > after_seq ? `${count(after_seq + 1)} to ${count(last)}` : 'None';
+    return [count(epoch), regionName(owner), causes[cause] ?? cause, moment(unix_ms), writes];
+  });
+  return table(['Epoch', 'Owner', 'Cause', 'From', '#Writes, by seq'], rows.reverse());
+}
