@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
 func (c *cluster) wantRestarts(whole ...bool) {
@@ -168,6 +172,49 @@ func TestADeposedLeaderCannotCommitWithAnOldDisk(t *testing.T) {
 	a.lists[0].barrier()
 	c.Run(3 * time.Second)
 	c.heal()
+	c.write(1)
+	c.settle()
+}
+
+func TestACopyGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
+	c := running(t, 3, 1)
+	b := c.node("b")
+	c.wipe(b)
+	c.start(b)
+	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+
+	g := b.lists[0].group
+	g.forgetLeader()
+	best := c.leader(0).group.log.last()
+	g.receive(b.host.peer("c"), envelope{message: &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), Term: new(g.term()), LogTerm: &best.term, Index: &best.index,
+	}})
+	if g.node.BasicStatus().GetVote() == raftID("c") {
+		t.Fatal("it voted for c in the term that a won")
+	}
+}
+
+// A voter whose promotion is in a log may already have made a quorum with the copy that was wiped.
+func TestAVoterThatMayHaveBeenAddedIsWaitedFor(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.placements[0] = []string{"b", "a"}
+	c.start(c.nodes...)
+	c.settle()
+	a, b := c.node("a"), c.node("b")
+	c.place(0, "b", "a", "c")
+	promoted := func(r *replicapb.Roster) bool { return len(r.Voters) == 3 }
+	if !c.RunUntil(5*time.Second, func() bool { return promoted(b.lists[0].group.roster()) }) {
+		t.Fatal("c was not promoted")
+	}
+	c.isolate(a) // before it hears that the promotion is committed
+	c.write(3)
+
+	c.wipe(b)
+	c.kill(c.node("c"))
+	c.heal()
+	c.start(b)
+	c.wantWaiting(b)
+	c.start(c.node("c"))
 	c.write(1)
 	c.settle()
 }
