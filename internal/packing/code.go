@@ -34,6 +34,15 @@ func (c *code) assign(widths []uint8) bool {
 	return c.words[escape] != 0
 }
 
+// read returns the symbol that the bits begin with, and how many it takes; zero if there is none.
+func (c *code) read(bits uint64) (s uint16, width uint) {
+	entry := c.table[bits%(1<<longestCode)]
+	if s, width = entry>>4%symbols, uint(entry&15); s == escape {
+		return uint16(bits>>width) % symbols, width + symbolBits
+	}
+	return s, width
+}
+
 // histogram counts symbols.
 type histogram [symbols]int
 

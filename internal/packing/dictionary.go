@@ -17,6 +17,7 @@ const (
 	shortestPhrase = 3
 	longestPhrase  = 16
 	contexts       = 8
+	shortCode      = 7 // bits
 )
 
 // ID names a dictionary. It is never zero.
@@ -44,6 +45,9 @@ type Dictionary struct {
 	next  [symbols]uint16
 
 	codes [contexts]code
+	// short is the head of each code's table, for the codes of up to shortCode bits, which are most.
+	// A dictionary is seldom in the processor's cache when it is needed, and this is much less to fetch.
+	short [contexts][1 << shortCode]uint16
 }
 
 // ID returns the dictionary's name.
@@ -78,6 +82,11 @@ func Parse(stored []byte) (*Dictionary, error) {
 		copy(all[:], widths[1:])
 		if !d.codes[i].assign(all[:]) {
 			return nil, ErrMalformed
+		}
+		for bits, entry := range d.codes[i].table[:1<<shortCode] {
+			if entry&15 <= shortCode && entry>>4 != escape {
+				d.short[i][bits] = entry
+			}
 		}
 	}
 	return d, nil
@@ -152,24 +161,26 @@ func (d *Dictionary) encode(out, text []byte) []byte {
 
 // decode returns nil if the input is not the code of size bytes.
 func (d *Dictionary) decode(input []byte, size int) []byte {
-	out := make([]byte, size+longestPhrase) // every symbol is copied at full width
-	code := &d.codes[0]
-	n, at := 0, uint(0) // bytes written, and bits read
+	out := make([]byte, size+longestPhrase) // every phrase is copied at full width
+	d.fetch()
+	n, at, context := 0, uint(0), uint8(0)  // bytes written, and bits read
 	for n < size && at/8 < uint(len(input)) {
 		held := bitsAt(input, at)
 		for refillAt := at + 56 - longestCode - symbolBits; at <= refillAt && n < size; {
-			entry := code.table[held%(1<<longestCode)]
+			entry := d.short[context%contexts][held%(1<<shortCode)]
 			s, width := entry>>4%symbols, uint(entry&15)
-			if s == escape {
-				s, width = uint16(held>>width)%symbols, width+symbolBits
+			if entry == 0 {
+				if s, width = d.codes[context%contexts].read(held); width == 0 {
+					return nil
+				}
 			}
-			if width == 0 {
-				return nil
-			}
-			*(*[longestPhrase]byte)(out[n:]) = d.text[s]
-			n, held, at = n+int(d.length[s]), held>>(width%64), at+width
-			if s >= 256 {
-				code = &d.codes[d.context[s]%contexts]
+			held, at = held>>(width%64), at+width
+			if s < 256 {
+				out[n] = byte(s)
+				n++
+			} else {
+				*(*[longestPhrase]byte)(out[n:]) = d.text[s]
+				n, context = n+int(d.length[s]), d.context[s]
 			}
 		}
 	}
@@ -177,6 +188,23 @@ func (d *Dictionary) decode(input []byte, size int) []byte {
 		return nil
 	}
 	return out[:size:size]
+}
+
+// fetch reads a byte from each cache line that decoding is sure to need. These reads overlap, where
+// decoding's own would each wait for the one before.
+//
+//go:noinline
+func (d *Dictionary) fetch() (sum uint16) {
+	const line = 64
+	for c := range d.short {
+		for i := 0; i < len(d.short[c]); i += line / 2 {
+			sum += d.short[c][i]
+		}
+	}
+	for s := 256; s < d.count; s += line {
+		sum += uint16(d.length[s] + d.context[s])
+	}
+	return sum
 }
 
 // bitsAt returns at least 56 bits from a place in the input on, with zeros past its end.

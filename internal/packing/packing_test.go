@@ -156,3 +156,22 @@ func compare(b *testing.B, name string, documents [][]byte, pack func([]byte) []
 		}
 	})
 }
+
+// BenchmarkUnpackCold is closer to a node, where other work has pushed a dictionary's tables out of
+// the processor's nearer caches by the time that it is next used.
+func BenchmarkUnpackCold(b *testing.B) {
+	trained := packing.Train(orders(1, 200))
+	var packed [][]byte
+	for _, document := range orders(2, 2000) {
+		packed = append(packed, packing.Pack(trained, document))
+	}
+	copies := make([]*packing.Dictionary, 1000)
+	for i := range copies {
+		copies[i], _ = packing.Parse(trained.Bytes())
+	}
+	for i := 0; b.Loop(); i++ {
+		if _, err := packing.Unpack(copies[i*37%len(copies)], packed[i%len(packed)]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -27,8 +27,8 @@ var rows = [][]string{
 	{"shard"},
 	{"lease"},
 	{"directory"},
-	{"replica", "call"},
-	{"ownership", "placement", "packing", "machine", "limits"},
+	{"replica", "packing", "call"},
+	{"ownership", "placement", "machine", "limits"},
 	{"proto"},
 }
 
