@@ -68,7 +68,7 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	switch {
 	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
 		r.propose(j, s)
-	case stale:
+	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
 		r.hesitate(j, unreachable, r.Lease.Standing().LinkUp)
