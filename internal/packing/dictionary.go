@@ -163,7 +163,7 @@ func (d *Dictionary) encode(out, text []byte) []byte {
 func (d *Dictionary) decode(input []byte, size int) []byte {
 	out := make([]byte, size+longestPhrase) // every phrase is copied at full width
 	d.fetch()
-	n, at, context := 0, uint(0), uint8(0)  // bytes written, and bits read
+	n, at, context := 0, uint(0), uint8(0) // bytes written, and bits read
 	for n < size && at/8 < uint(len(input)) {
 		held := bitsAt(input, at)
 		for refillAt := at + 56 - longestCode - symbolBits; at <= refillAt && n < size; {
