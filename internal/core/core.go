@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/admission"
 	"tidewell.dev/homeport/internal/directory"
 	"tidewell.dev/homeport/internal/failover"
 	"tidewell.dev/homeport/internal/lease"
@@ -64,11 +65,15 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
 	})
 	l := lease.New(m, d, lease.Config{Witness: c.Witness, ManualFailover: c.ManualFailover})
-	link := mirror.New(m, d, l, mirror.Config{
+	var host *replica.Host
+	control := admission.New(m, func() bool { return host.Pressure().Strained })
+	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 	})
 	cacheBytes := min(c.MemoryBytes/6, mostCacheBytes)
-	r := router.New(m, c.Shards, router.Parts{Directory: d, Lease: l, Mirror: link, Cache: shard.NewCache(cacheBytes), Traffic: c.Traffic})
+	r := router.New(m, c.Shards, router.Parts{
+		Admission: control, Directory: d, Lease: l, Mirror: link, Cache: shard.NewCache(cacheBytes), Traffic: c.Traffic,
+	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, MemoryBytes: c.MemoryBytes - cacheBytes, Resolve: d.Resolve,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {

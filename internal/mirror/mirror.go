@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/admission"
 	"tidewell.dev/homeport/internal/call"
 	"tidewell.dev/homeport/internal/directory"
 	"tidewell.dev/homeport/internal/lease"
@@ -47,20 +48,21 @@ type Mirror struct {
 	region    pb.Region
 	geography directory.Geography
 	lease     lease.Holder
+	admission *admission.Control
 	// ServeFar carries out the writes that the other region forwards.
 	ServeFar func(w FarWrite, answer func(*pb.Response))
 
 	copies  int       // of shards, on this node
 	streams []*stream // by shard number
 	peers   []*peer
-	pacer   pacer
+	readers readers
 	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
 	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
 }
 
 // New starts a node's end of the link.
-func New(m machine.Machine, geography directory.Geography, holder lease.Holder, config Config) *Mirror {
-	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, pacer: pacer{m: m}}
+func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
+	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control, readers: readers{m: m}}
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)

@@ -3,6 +3,7 @@ package mirror
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/admission"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/ownership"
@@ -11,7 +12,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const seedPatience = 10 * time.Second
+const (
+	seedPatience = 10 * time.Second
+	// keysPerWrite of a snapshot cost about as much as one write.
+	keysPerWrite = 4
+)
 
 // seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time, and
 // starts over if anything goes wrong.
@@ -65,7 +70,8 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 
 func (s *stream) pull(term, snapshot uint64) {
 	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
+		cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
+		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
 			if r.Response != nil || piece.GetState() != nil {
 				s.reseeding = false
 				return
@@ -95,7 +101,8 @@ func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer f
 	case s == nil || s.shard.Account().Term != q.Term || !s.shard.Account().CutOpen() || !s.shard.Account().Writable():
 		answer(&mirrorpb.SeedAnswer{Refused: true})
 	case q.Salvage != nil:
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
+		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())
+		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
 			answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
 		})
 	case s.reading || q.Snapshot != 0 && (s.snapshot == nil || s.snapshot.ID != q.Snapshot):
@@ -112,17 +119,14 @@ func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer f
 func (s *stream) servePiece(answer func(*mirrorpb.SeedAnswer)) {
 	snapshot := s.snapshot
 	s.reading, s.asked = true, s.m.Now()
-	s.mirror.pacer.admit(func(spent func(int)) {
-		var piece *shardpb.Seed
-		var ok bool
-		s.m.Go(func() { piece, ok = snapshot.Next() }, func() {
-			s.reading = false
-			spent(piece.SizeVT())
-			answer(&mirrorpb.SeedAnswer{Refused: !ok, Piece: piece})
-			if (!ok || piece.State != nil) && s.snapshot == snapshot {
-				s.closeSnapshot()
-			}
-		})
+	var piece *shardpb.Seed
+	var ok bool
+	s.mirror.readers.read(func() { piece, ok = snapshot.Next() }, func() {
+		s.reading = false
+		answer(&mirrorpb.SeedAnswer{Refused: !ok, Piece: piece})
+		if (!ok || piece.State != nil) && s.snapshot == snapshot {
+			s.closeSnapshot()
+		}
 	})
 }
 

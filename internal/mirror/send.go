@@ -187,28 +187,25 @@ func (s *stream) launch(b *shardpb.Batch) *shardpb.Batch {
 	return b
 }
 
-// fetch reads the next batch of a backlog from the store, when the pacer allows.
+// fetch reads the next batch of a backlog from the store.
 func (s *stream) fetch() {
 	if s.fetching {
 		return
 	}
 	s.fetching = true
-	s.mirror.pacer.admit(func(spent func(int)) {
-		var batch *shardpb.Batch
-		attempt, first := s.attempt, s.next
-		s.m.Go(func() { batch = s.shard.ReadBatch(first, batchBytes) }, func() {
-			s.fetching = false
-			spent(batch.SizeVT())
-			if batch == nil || !s.flowing() {
-				return
-			}
-			if attempt == s.attempt && first == s.next {
-				s.fetched = append(s.fetched, s.launch(batch))
-			}
-			if s.peer.data.Kick(); s.behindTail() && s.flying < windowBytes {
-				s.fetch()
-			}
-		})
+	var batch *shardpb.Batch
+	attempt, first := s.attempt, s.next
+	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, batchBytes) }, func() {
+		s.fetching = false
+		if batch == nil || !s.flowing() {
+			return
+		}
+		if attempt == s.attempt && first == s.next {
+			s.fetched = append(s.fetched, s.launch(batch))
+		}
+		if s.peer.data.Kick(); s.behindTail() && s.flying < windowBytes {
+			s.fetch()
+		}
 	})
 }
 

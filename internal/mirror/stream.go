@@ -68,6 +68,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 func (s *stream) end() {
 	s.ended = true
 	s.attach(nil)
+	s.dropHeld()
 	s.resetSender()
 	s.closeSnapshot()
 }
@@ -101,6 +102,7 @@ func (s *stream) applied(appended [][]byte) {
 	if now := postureOf(a); now != s.posture {
 		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
 		s.posture, s.agreed, s.lag.waiting = now, false, nil
+		s.dropHeld()
 		s.resetSender()
 		s.closeSnapshot()
 		s.greet()
@@ -169,20 +171,23 @@ func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.Account()
 	b := &mirrorpb.Beat{
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), OutboxEnd: a.Outbox.End,
-		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap,
+		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent machine.Instant) {
-	s.heard = s.m.Now()
+	if s.heard = s.m.Now(); b.Holding {
+		s.progressed = s.heard
+	}
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
 		s.twinEnd = b.OutboxEnd
 		s.lag.hear(heartbeat{b.OutboxEnd, sent})
 		s.lag.reach(a.Inbox.End)
 		s.hearGap(b.Gap)
+		s.watch(heartbeat{b.OutboxEnd, sent})
 		s.accept(b)
 	}
 }

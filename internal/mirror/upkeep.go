@@ -51,10 +51,10 @@ func (s *stream) propose(c *shardpb.Command) {
 	s.shard.Propose(c, func(shard.Result) { s.tending = false })
 }
 
-// undo proposes one step after another. A deposed region has no clients' writes to yield to.
+// undo proposes one step after another. It yields to the clients of any shards here that are not deposed.
 func (s *stream) undo() {
 	s.tending = true
-	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}}, func(r shard.Result) {
+	s.proposeSpare(shard.UndoStepEntries, &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}}, func(r shard.Result) {
 		if s.tending = false; r.Response == nil {
 			s.tend(s.mirror.lease.Standing())
 		}

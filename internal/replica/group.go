@@ -72,7 +72,10 @@ const (
 	appendBytes   = 1 << 20
 	inflightBytes = 4 << 20
 	inflightCount = 512
-	applyBytes    = 512 << 10
+	applyBytes    = 128 << 10
+	// backlogBytes is what a follower may have committed and not applied. Past it, it takes no more
+	// entries, so that a leader cannot outrun both its followers for long.
+	backlogBytes = 8 << 20
 )
 
 // startRaft has the copy take part in Raft, from what its log and state say.
@@ -150,7 +153,7 @@ func (g *Group) receive(from *peer, e envelope) {
 			g.erase("its leader has another history")
 			return
 		}
-		if len(m.Entries) > 0 && g.host.syncer.full() {
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.log.backlogOver(g.applied.Index, backlogBytes)) {
 			return
 		}
 	case raftpb.MsgHeartbeat:

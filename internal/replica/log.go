@@ -95,6 +95,14 @@ func (l *raftLog) release(applied uint64) {
 	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
 }
 
+// backlogOver reports whether the committed entries after applied hold more than so many bytes.
+func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
+	for i, first := applied+1, l.firstRecent(); i <= min(l.head.Commit, l.last().index) && bytes >= 0; i++ {
+		bytes -= len(l.recent[i-first].GetData())
+	}
+	return bytes < 0
+}
+
 func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
 
 // restartAt drops every entry, and has the log go on after base.

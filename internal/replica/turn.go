@@ -6,14 +6,19 @@ import (
 )
 
 // turnBytes bounds what one turn applies, so that pulses and messages are never long kept waiting.
-const turnBytes = 1 << 20
+const turnBytes = 512 << 10
 
-// touch has the group take part in the next turn.
+// touch has the group take part in the next turn that has room. The directory goes first, since the
+// region's lease hangs on it.
 func (g *Group) touch() {
-	if !g.touched {
-		g.touched = true
-		g.host.touched = append(g.host.touched, g)
+	switch h := g.host; {
+	case g.touched:
+	case g.id == DirectoryGroup:
+		h.touched = append([]*Group{g}, h.touched...)
+	default:
+		h.touched = append(h.touched, g)
 	}
+	g.touched = true
 	g.host.turnSoon()
 }
 

@@ -11,6 +11,7 @@ package router
 import (
 	"sync/atomic"
 
+	"tidewell.dev/homeport/internal/admission"
 	"tidewell.dev/homeport/internal/call"
 	"tidewell.dev/homeport/internal/directory"
 	"tidewell.dev/homeport/internal/lease"
@@ -24,6 +25,7 @@ import (
 
 // Parts is what a router routes to.
 type Parts struct {
+	Admission *admission.Control
 	Directory *directory.Service
 	Lease     lease.Holder
 	Mirror    *mirror.Mirror

@@ -38,7 +38,7 @@ func (r *Router) write(j *job) {
 	tenant, _ := tenantOf(request)
 	switch owner, epoch := s.Owner(tenant); {
 	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
-		r.propose(j, s)
+		r.admit(j, s)
 	case j.source != farRegion:
 		r.forward(j, s, epoch)
 	case j.farEpoch > epoch:
@@ -67,7 +67,7 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	deadline := j.began.Add(limits.FarWriteWait)
 	switch {
 	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
-		r.propose(j, s)
+		r.admit(j, s)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
@@ -89,7 +89,7 @@ func (r *Router) move(j *job, s *shard.Shard) {
 	report := r.Mirror.Report(s)
 	switch {
 	case move.To == r.region:
-		r.propose(j, s)
+		r.proposeMove(j, s)
 	case standing.Deposed == move.To:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
 	case !r.Mirror.Linked(s.ID):
@@ -97,7 +97,14 @@ func (r *Router) move(j *job, s *shard.Shard) {
 	case report.BacklogEvents > longestMoveBacklog:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
 	default:
-		r.propose(j, s)
+		r.proposeMove(j, s)
+	}
+}
+
+// proposeMove needs no admission: a move is how an operator relieves a region.
+func (r *Router) proposeMove(j *job, s *shard.Shard) {
+	if r.mayPropose(j, s) {
+		r.propose(j, s, func(bool) {})
 	}
 }
 
@@ -110,8 +117,8 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 	}, limits.WriteWait)
 }
 
-// propose checks the lease, and replicates the job as a command.
-func (r *Router) propose(j *job, s *shard.Shard) {
+// mayPropose checks the lease, and all else that a proposal needs. If it says no, it has dealt with the job.
+func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	standing := r.Lease.Standing()
 	request := j.GetRequest()
 	needsLink := request.GetCommit().GetBoth()
@@ -129,9 +136,18 @@ func (r *Router) propose(j *job, s *shard.Shard) {
 	case r.m.Now() >= j.deadline:
 		r.expire(j) // a far write, above all, is never proposed late
 	default:
-		j.out = true
-		s.Propose(command(j, standing.Deposed == r.region.Other()), func(result shard.Result) { r.applied(j, s, result) })
+		return true
 	}
+	return false
+}
+
+// propose replicates the job as a command, and calls ended once that is applied or given up.
+func (r *Router) propose(j *job, s *shard.Shard, ended func(committed bool)) {
+	j.out = true
+	s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), func(result shard.Result) {
+		ended(result.Response.GetCommit() != nil)
+		r.applied(j, s, result)
+	})
 }
 
 func command(j *job, otherDeposed bool) *shardpb.Command {

@@ -9,7 +9,7 @@ import (
 
 // One step of an undo stops at either bound, so that memory and the wait of other shards are bounded too.
 const (
-	undoStepEntries = 256
+	UndoStepEntries = 256
 	undoStepBytes   = 1 << 20
 )
 
@@ -21,7 +21,7 @@ func (c *change) undoStep() {
 		return
 	}
 	c.restated = true
-	for entries, size := 0, 0; entries < undoStepEntries && size < undoStepBytes && c.err == nil; entries++ {
+	for entries, size := 0, 0; entries < UndoStepEntries && size < undoStepBytes && c.err == nil; entries++ {
 		stranding, offset := a.Outbox.NextToUndo()
 		if stranding == nil {
 			a.Phase = ownership.Phase_PHASE_SOUND

@@ -39,7 +39,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 	return salvage, s.look(func(r *reading) {
 		log := r.view.Log(origin)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
-		for i, raw := range r.entries(origin, first, log.End, undoStepEntries, pieceBytes) {
+		for i, raw := range r.entries(origin, first, log.End, UndoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if undo := (&shardpb.Undo{}); e.Undo == nil && origin == s.region && r.load(r.undo(p.Offset), undo) {

@@ -27,13 +27,13 @@ var rows = [][]string{
 	{"shard"},
 	{"lease"},
 	{"directory"},
-	{"replica", "packing", "call"},
+	{"replica", "packing", "call", "admission"},
 	{"ownership", "placement", "machine", "limits"},
 	{"proto"},
 }
 
 // The core runs on a machine.Machine and knows no other world, so that a simulated run can be replayed.
-var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "machine"}
+var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "admission", "machine"}
 
 var (
 	bannedImports = []string{"math/rand", "math/rand/v2", "crypto/rand", "hash/maphash", "net/http", "os/exec"}

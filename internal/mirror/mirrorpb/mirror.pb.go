@@ -194,8 +194,10 @@ type Beat struct {
 	InboxIncarnation uint64           `protobuf:"fixed64,6,opt,name=inbox_incarnation,json=inboxIncarnation,proto3" json:"inbox_incarnation,omitempty"`
 	Batches          []*shardpb.Batch `protobuf:"bytes,7,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Counts the sender's rewinds, so that one gap causes one rewind.
-	Attempt       uint64 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Gap           *Gap   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
+	Attempt uint64 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Gap     *Gap   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
+	// Batches have arrived and wait for their turn, so there is no need to send them again.
+	Holding       bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Beat) GetGap() *Gap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *Beat) GetHolding() bool {
+	if x != nil {
+		return x.Holding
+	}
+	return false
 }
 
 // Gap says that a batch did not start where the receiver expected.
@@ -609,7 +618,7 @@ const file_internal_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
 	"\aaccount\x18\x03 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
-	"\bis_reply\x18\x05 \x01(\bR\aisReply\"\xa0\x02\n" +
+	"\bis_reply\x18\x05 \x01(\bR\aisReply\"\xba\x02\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -620,7 +629,9 @@ const file_internal_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x11inbox_incarnation\x18\x06 \x01(\x06R\x10inboxIncarnation\x12/\n" +
 	"\abatches\x18\a \x03(\v2\x15.homeport.shard.BatchR\abatches\x12\x18\n" +
 	"\aattempt\x18\b \x01(\x04R\aattempt\x12&\n" +
-	"\x03gap\x18\t \x01(\v2\x14.homeport.mirror.GapR\x03gap\";\n" +
+	"\x03gap\x18\t \x01(\v2\x14.homeport.mirror.GapR\x03gap\x12\x18\n" +
+	"\aholding\x18\n" +
+	" \x01(\bR\aholding\";\n" +
 	"\x03Gap\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1a\n" +
 	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\x92\x01\n" +

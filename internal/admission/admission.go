@@ -1,0 +1,85 @@
+// Package admission decides when a node's leaders may propose, so that Raft's queues stay short.
+//
+// Whatever has been proposed is first come, first served, on three machines, and shares their loops
+// and syncs with pulses and leases. So work waits here instead, where it can still be put in a fair
+// order, or refused. There are three lanes, each with a window of what it may have under way:
+//
+//   - Clients' writes, of tenants that have little under way. Tenants take turns (writes.go).
+//   - What the other region's clients are writing now.
+//   - Spare capacity: catch-up, re-seeds, undo, and what a tenant sends beyond its allowance. This
+//     lane also has a pace, which follows the latency of the first (comfort.go).
+//
+// Invariants:
+//   - A node with room adds no waiting, and an idle one sets no timer.
+//   - No lane is ever shut: each may always have one piece of work under way, of any size.
+//   - Only clients' writes are refused, and those before they are proposed.
+//   - Nothing here bears on what is right, only on when it happens.
+package admission
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Cost is work, in units of about one small write.
+type Cost int
+
+// CostOf estimates the work of replicating and applying some records.
+func CostOf(records, bytes int) Cost { return Cost(max(records, 1) + bytes/2048) }
+
+const (
+	// period is how often the window and the pace are reviewed.
+	period = 100 * time.Millisecond
+
+	// The window is what the node has lately finished in windowTime. By Little's law that is then
+	// how long work takes in an overload, however fast the machines are.
+	windowTime  = 40 * time.Millisecond
+	leastWindow = 384
+	// capacityDecay is slow, so that the window outlasts a stall and lets what piled up through.
+	capacityDecay = 0.97
+)
+
+// Control is one node's admission. It runs on the loop.
+type Control struct {
+	// Live is for the other region's entries as they are written, and Spare for what can wait.
+	Live, Spare *Lane
+
+	m        machine.Machine
+	strained func() bool
+	writes   writes
+	comfort  comfort
+
+	window    Cost
+	capacity  float64 // the highest recent throughput, a second
+	finished  Cost    // since the last review
+	contended bool    // since then, something found a window full or a pace spent
+	reviewed  machine.Instant
+}
+
+// New returns a node's admission. strained reports whether the node's store is falling behind.
+func New(m machine.Machine, strained func() bool) *Control {
+	c := &Control{m: m, strained: strained, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed}}
+	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, pace: restingPace}
+	c.writes = writes{control: c, tenants: map[string]*tenant{}}
+	return c
+}
+
+// finish counts work as done.
+func (c *Control) finish(cost Cost) {
+	c.finished += cost
+	now := c.m.Now()
+	elapsed := now.Sub(c.reviewed)
+	if elapsed < period {
+		return
+	}
+	c.capacity = max(c.capacity*capacityDecay, float64(c.finished)/elapsed.Seconds())
+	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
+	c.finished, c.reviewed = 0, now
+
+	factor := c.comfort.review(!c.contended && len(c.Spare.line) == 0)
+	if c.contended = false; c.strained() {
+		factor = hardestBrake
+	}
+	c.Spare.adjust(factor, elapsed)
+}

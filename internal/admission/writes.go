@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// allowance is what a tenant may have under way without drawing on spare capacity.
+	allowance = 48
+	// A write waits for up to patience, which rides out a stall. But a line that has not emptied for
+	// that long is an overload, which waiting does not cure, and then a write waits for shortPatience.
+	patience      = 500 * time.Millisecond
+	shortPatience = 40 * time.Millisecond
+	sweepPeriod   = 20 * time.Millisecond
+)
+
+// Writer is a client's write. Exactly one of its methods is called, once.
+type Writer interface {
+	// Admit lets it go ahead. It must end the pass, whether it proposes or not.
+	Admit(Pass)
+	// Shed refuses it.
+	Shed()
+}
+
+// Pass is an admitted write's place in a window.
+type Pass struct {
+	writes *writes
+	tenant *tenant
+	cost   Cost
+	spare  bool
+	// asked is set if the write is one by which comfort is judged.
+	asked machine.Instant
+}
+
+// writes is the lane of clients' writes. What waits in it is bounded by time, and by the gates of
+// the nodes where it entered.
+type writes struct {
+	control *Control
+	tenants map[string]*tenant // with anything waiting or under way
+	line    []*tenant          // whose next write fits their allowance
+	flying  Cost
+
+	standing machine.Instant // since when the line has not been empty, or zero
+	serving  bool
+	sweeping bool
+}
+
+type tenant struct {
+	name            string
+	waiting         []waiter
+	allowed, spare  Cost // under way
+	inLine, inSpare bool
+}
+
+type waiter struct {
+	Writer
+	cost           Cost
+	asked, expires machine.Instant
+}
+
+// Write admits or sheds a tenant's write, by its deadline and perhaps at once.
+func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer Writer) {
+	w := &c.writes
+	t := w.tenants[name]
+	if t == nil {
+		t = &tenant{name: name}
+		w.tenants[name] = t
+	}
+	now := c.m.Now()
+	next := waiter{writer, cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
+	if len(w.line)+len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance {
+		w.admit(t, next)
+		return
+	}
+	t.waiting = append(t.waiting, next)
+	w.place(t)
+	w.serve()
+	w.sweepSoon()
+}
+
+// End gives the place back. Only the latency of commits is watched.
+func (p Pass) End(committed bool) {
+	w, t, c := p.writes, p.tenant, p.writes.control
+	if p.spare {
+		t.spare -= p.cost
+		c.Spare.End(p.cost)
+	} else {
+		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
+		if committed && p.asked != 0 {
+			c.comfort.observe(c.m.Now().Sub(p.asked))
+		}
+		c.finish(p.cost)
+	}
+	w.place(t)
+	w.serve()
+}
+
+func (t *tenant) fits() bool { return len(t.waiting) > 0 && t.allowed+t.waiting[0].cost <= allowance }
+
+// place puts a tenant in the line for its next write, or forgets one that has nothing left.
+func (w *writes) place(t *tenant) {
+	switch {
+	case len(t.waiting) == 0:
+		if t.allowed+t.spare == 0 && w.tenants[t.name] == t {
+			delete(w.tenants, t.name)
+		}
+	case t.fits():
+		if !t.inLine {
+			t.inLine, w.line = true, append(w.line, t)
+		}
+	case !t.inSpare:
+		t.inSpare = true
+		w.control.Spare.Await(func() { w.serveSpare(t) })
+	}
+}
+
+func (w *writes) serve() {
+	if w.serving {
+		return
+	}
+	w.serving = true
+	for len(w.line) > 0 && w.flying < w.control.window {
+		t := pop(&w.line)
+		w.shedLate(t)
+		if t.inLine = false; t.fits() {
+			w.admit(t, pop(&t.waiting))
+		}
+		w.place(t)
+	}
+	if w.serving = false; len(w.line) == 0 {
+		w.standing = 0
+	} else {
+		w.standing, w.control.contended = cmp.Or(w.standing, w.control.m.Now()), true
+	}
+}
+
+func (w *writes) admit(t *tenant, next waiter) {
+	pass := Pass{writes: w, tenant: t, cost: next.cost}
+	// A tenant that floods or imports must not be protected from itself.
+	if !t.inSpare && t.spare == 0 && t.allowed+next.cost <= allowance/4 {
+		pass.asked = next.asked
+	}
+	t.allowed, w.flying = t.allowed+next.cost, w.flying+next.cost
+	next.Admit(pass)
+}
+
+func (w *writes) serveSpare(t *tenant) {
+	w.shedLate(t)
+	if t.inSpare = false; len(t.waiting) > 0 && !t.fits() {
+		next := pop(&t.waiting)
+		t.spare += next.cost
+		w.control.Spare.Begin(next.cost)
+		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, spare: true})
+	}
+	w.place(t)
+	w.serve()
+}
+
+// shedLate sheds from the front, so that those who are served have not waited long either.
+func (w *writes) shedLate(t *tenant) {
+	now := w.control.m.Now()
+	overloaded := w.standing != 0 && now.Sub(w.standing) > patience
+	for len(t.waiting) > 0 && (now >= t.waiting[0].expires || overloaded && now.Sub(t.waiting[0].asked) > shortPatience) {
+		pop(&t.waiting).Shed()
+	}
+}
+
+// sweepSoon sees that late writes are shed even if no turn comes.
+func (w *writes) sweepSoon() {
+	if w.sweeping {
+		return
+	}
+	w.sweeping = true
+	w.control.m.After(sweepPeriod, func() {
+		waiting := false
+		for _, name := range slices.Sorted(maps.Keys(w.tenants)) {
+			if t := w.tenants[name]; t != nil {
+				w.shedLate(t)
+				w.place(t)
+				waiting = waiting || len(t.waiting) > 0
+			}
+		}
+		w.serve()
+		if w.sweeping = false; waiting {
+			w.sweepSoon()
+		}
+	})
+}
