@@ -15,7 +15,7 @@ const (
 	unnoticed = 3 * time.Millisecond
 
 	// What one review may multiply the pace by.
-	fastestRise  = 1.1
+	fastestRise  = 1.04
 	hardestBrake = 0.75
 	// unwatchedRise is for a period in which no client wrote.
 	unwatchedRise = 1.25
@@ -50,7 +50,7 @@ func (c *comfort) review(calm bool) float64 {
 		return unwatchedRise
 	}
 	if calm {
-		c.usual = max(unnoticed/2, time.Duration(float64(c.usual)/math.Sqrt(math.Sqrt(verdict(was.unusual, was.writes)))))
+		c.usual = max(unnoticed/2, time.Duration(float64(c.usual)/math.Sqrt(verdict(was.unusual, was.writes))))
 	}
 	return verdict(was.slow, was.writes)
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// batchBytes bounds one commit of the twin's, and so how long its clients wait behind one.
-	batchBytes = 64 << 10
+	batchBytes = 16 << 10
 	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
 	windowBytes = 2 << 20
 	tailBytes   = 2 << 20

@@ -37,3 +37,25 @@ func (c *candidate) Admit(pass admission.Pass) {
 func (c *candidate) Shed() {
 	c.router.refuse(c.job, pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less"))
 }
+
+// admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region
+// applies it until the other has, so it must not queue, in either, behind the moves of other shards.
+func (r *Router) admitMove(j *job, s *shard.Shard) {
+	move, lane := j.GetMove(), r.Admission.Spare
+	cost := admission.Cost(len(move.Tenants))
+	if move.Failback {
+		cost = admission.Cost(s.Report().TenantsAway)
+	}
+	switch {
+	case !r.mayMove(j, s):
+	case move.DryRun:
+		r.propose(j, s, func(bool) {})
+	default:
+		lane.Await(func() {
+			if j.Question != nil && r.mayMove(j, s) {
+				lane.Begin(cost)
+				r.propose(j, s, func(bool) { lane.End(cost) })
+			}
+		})
+	}
+}

@@ -31,7 +31,7 @@ func (r *Router) write(j *job) {
 		return
 	}
 	if j.GetMove() != nil {
-		r.move(j, s)
+		r.admitMove(j, s)
 		return
 	}
 	request := j.GetRequest()
@@ -84,12 +84,13 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	}
 }
 
-func (r *Router) move(j *job, s *shard.Shard) {
+// mayMove is to a move what mayPropose is to every proposal.
+func (r *Router) mayMove(j *job, s *shard.Shard) bool {
 	move, standing := j.GetMove(), r.Lease.Standing()
 	report := r.Mirror.Report(s)
 	switch {
 	case move.To == r.region:
-		r.proposeMove(j, s)
+		return r.mayPropose(j, s)
 	case standing.Deposed == move.To:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
 	case !r.Mirror.Linked(s.ID):
@@ -97,15 +98,9 @@ func (r *Router) move(j *job, s *shard.Shard) {
 	case report.BacklogEvents > longestMoveBacklog:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
 	default:
-		r.proposeMove(j, s)
+		return r.mayPropose(j, s)
 	}
-}
-
-// proposeMove needs no admission: a move is how an operator relieves a region.
-func (r *Router) proposeMove(j *job, s *shard.Shard) {
-	if r.mayPropose(j, s) {
-		r.propose(j, s, func(bool) {})
-	}
+	return false
 }
 
 // Move implements failover.Shards.
