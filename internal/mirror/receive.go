@@ -11,6 +11,8 @@ const (
 	// heldBytes is more than a sender that keeps to its window can have waiting here.
 	heldBytes = 2 * windowBytes
 	mostFresh = 1 << 14
+	// recordBytes is about what a packed record takes. It tells a bulk commit without decoding it.
+	recordBytes = 320
 )
 
 // receiver proposes the twin's batches to the inbox, without waiting for each to be applied.
@@ -91,7 +93,7 @@ func (s *stream) feed() {
 func (s *stream) proposeHeld(lane *admission.Lane) {
 	batch, size := s.held[0], s.held[0].SizeVT()
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
-	cost := admission.CostOf(len(batch.Entries), size)
+	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
 	lane.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
