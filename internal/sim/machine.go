@@ -14,6 +14,8 @@ type Machine struct {
 	Failure error
 	// Slowness is the longest that work off the loop takes, such as an fsync.
 	Slowness time.Duration
+	// TimerLag is how long after Resume the timers run that fell due in the pause. Messages then come first.
+	TimerLag time.Duration
 	// WallError is how far the calendar is wrong, on top of the error that every life starts with.
 	WallError time.Duration
 
@@ -133,9 +135,20 @@ func (m *Machine) Handle(topic machine.Topic, receive func(machine.Sender, []byt
 	m.handlers[topic] = receive
 }
 
-func (m *Machine) After(d time.Duration, f func()) { m.schedule(time.Duration(float64(d)/m.rate)+1, f) }
-func (m *Machine) Soon(f func())                   { m.schedule(0, f) }
-func (m *Machine) Post(f func())                   { m.schedule(0, f) }
+func (m *Machine) After(d time.Duration, f func()) {
+	d = time.Duration(float64(d)/m.rate) + 1
+	due := m.world.now + d
+	m.schedule(d, func() {
+		if m.world.now > due && m.TimerLag > 0 {
+			m.schedule(m.TimerLag, f)
+		} else {
+			f()
+		}
+	})
+}
+
+func (m *Machine) Soon(f func()) { m.schedule(0, f) }
+func (m *Machine) Post(f func()) { m.schedule(0, f) }
 
 // Go lets time pass before the work and after it, so that a crash can fall on either side.
 func (m *Machine) Go(work, done func()) {

@@ -157,6 +157,8 @@ func (r *run) pause(p *process) {
 
 func (r *run) resume(p *process) {
 	if p.pauses--; p.pauses == 0 && p.machine != nil {
+		// Otherwise a request's own time limit would always run out before it could be answered late.
+		p.machine.TimerLag = pick(r.world.Rand, 0, 10*time.Millisecond)
 		p.machine.Resume()
 	}
 }
