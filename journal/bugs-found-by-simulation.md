@@ -49,4 +49,7 @@ Bugs planted by hand, each on 300 seeds:
 | A follower acknowledges before its fsync | 1 |
 | No check of the lease after the commit | 0 |
 
-A write is in flight for a millisecond or two, so few faults struck one. Each fault is now preceded by a burst of requests.
+We guessed that too few faults struck a write in flight, and put a burst of requests before each. The last bug still passed.
+The cause was the simulator's: a machine that resumed ran its overdue timers first, so the write's own time limit always
+refused it. Now messages may come first, and 1 seed of 300 catches it. At these rates, the 20 seeds of `make test` are a
+smoke test; run thousands before trusting a change to the protocol.
