@@ -86,8 +86,8 @@ simulate:
 
 # Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
 demo: build
-	@scripts/demo
+	@BASE_PORT=$(BASE_PORT) scripts/demo
 
 # A cut, a region's death, its return, the ledger and the failback, in about a minute.
 drill: build
-	@scripts/drill
+	@BASE_PORT=$(BASE_PORT) scripts/drill

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,7 +68,11 @@ func (n *node) refusalOf(err error) *pb.Error {
 			return pb.Errorf(refusal.Code, "%s", refusal.Detail)
 		}
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached: %s", n.address, ended.Message())
+	why := ended.Message()
+	if _, cause, dialling := strings.Cut(why, "Error while dialing: "); dialling {
+		why = strings.TrimSuffix(strings.TrimPrefix(cause, "dial tcp "+n.address+": "), `"`)
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached: %s", n.address, why)
 }
 
 // connect serves calls over one connection until it fails.

@@ -1,7 +1,7 @@
 # What the demo and the drill share: the homeport that make built, and a way to show their work.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-PATH=${BIN:-$PWD/bin}:$PATH
+PATH=$PWD/bin:$PATH
 
 bold='' plain=''
 if [[ -t 1 ]]; then bold=$'\e[1m' plain=$'\e[0m'; fi

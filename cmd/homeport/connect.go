@@ -40,7 +40,7 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 		"the `file` that says where the nodes are; HOMEPORT_CLUSTER sets the default")
 	check := command.Args
 	command.Args = func(command *cobra.Command, args []string) error {
-		if err := cmp.Or(check(command, args), command.ValidateRequiredFlags()); err != nil {
+		if err := cmp.Or(noneEmpty(command), check(command, args), command.ValidateRequiredFlags()); err != nil {
 			return misuse(command, err)
 		}
 		return nil

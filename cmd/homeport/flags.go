@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -64,10 +67,24 @@ func completeTenant(command *cobra.Command, args []string, typed string) ([]stri
 	return completeTenants(command, args, typed)
 }
 
-// tenantsFlag adds --tenant, which may be repeated.
-func tenantsFlag(command *cobra.Command, tenants *[]string, usage string) {
-	command.Flags().StringSliceVar(tenants, "tenant", nil, usage)
+func tenantsFlag(command *cobra.Command, tenants *[]string) {
+	command.Flags().StringArrayVar(tenants, "tenant", nil, "only this `tenant`; may be repeated")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("tenant", completeTenants))
+}
+
+// noneEmpty refuses a flag that was given as nothing. That is a shell variable that was not set, and
+// must not turn a conditional write into a blind one, or one tenant into all.
+func noneEmpty(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if repeated, ok := flag.Value.(pflag.SliceValue); ok {
+			values = repeated.GetSlice()
+		}
+		if slices.Contains(values, "") {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
 }
 
 func yesFlag(command *cobra.Command) *bool {

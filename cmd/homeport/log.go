@@ -38,7 +38,7 @@ order; between logs there is none. An entry marked STRANDED was cut off by a tak
 	t := new(tail)
 	command.Flags().BoolVarP(&t.follow, "follow", "f", false, "go on printing entries as they come")
 	command.Flags().Uint64VarP(&t.last, "last", "n", 10, "start this many entries, of any tenant, before each log's end")
-	tenantsFlag(command, &t.tenants, "only the entries of these tenants")
+	tenantsFlag(command, &t.tenants)
 	return remote(command, func(s *session, names []string) error {
 		t.session = s
 		logs, err := t.logs(names)

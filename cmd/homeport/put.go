@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"cmp"
 	"io"
 	"strings"
 
@@ -63,15 +63,9 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	epoch := flags.Uint64("epoch", 0, "only under this epoch")
 	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
 	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
-	// A shell variable that came out empty must not turn a conditional write into a blind one.
-	command.PreRunE = func(*cobra.Command, []string) error {
-		if *ifMatch = strings.Trim(*ifMatch, `"`); flags.Changed("if-match") && *ifMatch == "" {
-			return errors.New("--if-match is empty; nothing was written")
-		}
-		return nil
-	}
 	return func() []client.WriteOption {
-		options := []client.WriteOption{client.IfMatch(*ifMatch), client.Epoch(*epoch), client.IdempotencyKey(*key)}
+		etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
+		options := []client.WriteOption{client.IfMatch(etag), client.Epoch(*epoch), client.IdempotencyKey(*key)}
 		if *both {
 			options = append(options, client.Both())
 		}

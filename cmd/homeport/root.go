@@ -44,6 +44,8 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		verifyCommand(),
 		credentialCommand(),
 		auditCommand(),
+		backupCommand(),
+		restoreCommand(),
 	})
 
 	group(root, "Read and write:", []*cobra.Command{
@@ -52,6 +54,8 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		deleteCommand(),
 		listCommand(),
 		logCommand(),
+		importCommand(),
+		exportCommand(),
 	})
 
 	group(root, "Measure and check it:", []*cobra.Command{
@@ -59,6 +63,9 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		recordCommand(),
 		checkCommand(),
 	})
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.Example = "  source <(homeport completion bash)"
 	root.SetFlagErrorFunc(misuse)
 	return root
 }

@@ -154,7 +154,11 @@ func (regions statuses) print(s *session, shards bool) error {
 		table.row(summary, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
 			link, seconds(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
 		for _, alarm := range r.Alarms {
-			notes = append(notes, fmt.Sprintf("  %s: %s", a.region.Name(), alarm))
+			if i := slices.Index(notes, "  east: "+alarm); i >= 0 && a.region == pb.West {
+				notes[i] = "  both: " + alarm
+			} else {
+				notes = append(notes, fmt.Sprintf("  %s: %s", a.region.Name(), alarm))
+			}
 		}
 	}
 	if err := table.end("", nil); err != nil {

@@ -24,7 +24,7 @@ It is open, replayed, discarded, or superseded (its client made it again).`,
 
 func filterFlags(command *cobra.Command) *reconcile.Filter {
 	filter := new(reconcile.Filter)
-	tenantsFlag(command, &filter.Tenants, "only the writes of these tenants")
+	tenantsFlag(command, &filter.Tenants)
 	command.Flags().StringVar(&filter.KeyPrefix, "prefix", "", "only writes to a key that starts so")
 	command.Flags().Uint64Var(&filter.Term, "term", 0, "only those stranded by this takeover")
 	return filter

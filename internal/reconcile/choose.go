@@ -7,7 +7,6 @@ package reconcile
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -42,10 +41,6 @@ func (f Filter) admits(w *pb.StrandedWrite) bool {
 func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.StrandedWrite, error] {
 	return func(yield func(*pb.StrandedWrite, error) bool) {
 		tenants := slices.Compact(slices.Sorted(slices.Values(f.Tenants)))
-		if slices.Contains(tenants, "") {
-			yield(nil, errors.New("a tenant's name is empty"))
-			return
-		}
 		if len(tenants) == 0 {
 			tenants = []string{""} // which the ledger takes for any
 		}

@@ -150,7 +150,7 @@ func command(j *job, otherDeposed bool) *shardpb.Command {
 	case *pb.Request_Commit:
 		return &shardpb.Command{Body: &shardpb.Command_Commit{Commit: body.Commit}}
 	case *pb.Request_CreateTenant:
-		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, OtherDeposed: otherDeposed}
+		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_Resolve:
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}

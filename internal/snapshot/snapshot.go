@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
@@ -73,6 +74,18 @@ func (r *Reader) Take(ctx context.Context, tenant, after string) (s *Snapshot, e
 		return nil, fmt.Errorf("read tenant %s: %w", tenant, err)
 	}
 	return s, nil
+}
+
+// Including returns a snapshot that has every write that the tenant had when it was described.
+func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (*Snapshot, error) {
+	for pause := 10 * time.Millisecond; pause < 10*time.Second; pause *= 2 {
+		s, err := r.Take(ctx, t.Name, "")
+		if err != nil || s.Epoch > t.Epoch || s.Epoch == t.Epoch && s.Seq >= t.Seq {
+			return s, err
+		}
+		time.Sleep(pause) // the copy that answered is a moment behind
+	}
+	return nil, fmt.Errorf("read tenant %s: its write %d of epoch %d does not show", t.Name, t.Seq, t.Epoch)
 }
 
 // pages lists the records. The snapshot has the first page's point, and last is the last page's.

@@ -433,9 +433,12 @@ func (x *EpochChange) GetUnixMs() int64 {
 }
 
 type CreateTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Home          Region                 `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Home   Region                 `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	// If the tenant is new, its first epoch is above this one. A restore uses it, so that no epoch
+	// that clients knew in the old cluster is valid in the new.
+	AfterEpoch    uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +485,13 @@ func (x *CreateTenantRequest) GetHome() Region {
 		return x.Home
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *CreateTenantRequest) GetAfterEpoch() uint32 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
 }
 
 type CreateTenantResponse struct {
@@ -1684,10 +1694,12 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"V\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"w\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\"]\n" +
+	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
+	"\vafter_epoch\x18\x03 \x01(\rR\n" +
+	"afterEpoch\"]\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"Y\n" +

@@ -99,6 +99,7 @@ func (m *CreateTenantRequest) CloneVT() *CreateTenantRequest {
 	r := new(CreateTenantRequest)
 	r.Tenant = m.Tenant
 	r.Home = m.Home
+	r.AfterEpoch = m.AfterEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -748,6 +749,11 @@ func (m *CreateTenantRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterEpoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Home != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
@@ -1916,6 +1922,9 @@ func (m *CreateTenantRequest) SizeVT() (n int) {
 	if m.Home != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
 	}
+	if m.AfterEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2985,6 +2994,25 @@ func (m *CreateTenantRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterEpoch", wireType)
+			}
+			m.AfterEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6378,6 +6406,25 @@ func (m *CreateTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterEpoch", wireType)
+			}
+			m.AfterEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -385,6 +385,7 @@ type Create struct {
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Home          homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	OtherDeposed  bool                   `protobuf:"varint,3,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
+	AfterEpoch    uint32                 `protobuf:"varint,4,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Create) GetOtherDeposed() bool {
 		return x.OtherDeposed
 	}
 	return false
+}
+
+func (x *Create) GetAfterEpoch() uint32 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
 }
 
 type Move struct {
@@ -2077,11 +2085,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
 	"dictionary\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprintB\x06\n" +
-	"\x04body\"n\n" +
+	"\x04body\"\x8f\x01\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
-	"\rother_deposed\x18\x03 \x01(\bR\fotherDeposed\"\x90\x01\n" +
+	"\rother_deposed\x18\x03 \x01(\bR\fotherDeposed\x12\x1f\n" +
+	"\vafter_epoch\x18\x04 \x01(\rR\n" +
+	"afterEpoch\"\x90\x01\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +

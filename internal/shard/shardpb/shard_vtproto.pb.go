@@ -182,6 +182,7 @@ func (m *Create) CloneVT() *Create {
 	r.Tenant = m.Tenant
 	r.Home = m.Home
 	r.OtherDeposed = m.OtherDeposed
+	r.AfterEpoch = m.AfterEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1155,6 +1156,11 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.OtherDeposed {
 		i--
@@ -2860,6 +2866,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.OtherDeposed {
 		n += 2
 	}
+	if m.AfterEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4217,6 +4226,25 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OtherDeposed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterEpoch", wireType)
+			}
+			m.AfterEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8511,6 +8539,25 @@ func (m *Create) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OtherDeposed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterEpoch", wireType)
+			}
+			m.AfterEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/archive"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func backupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save every tenant's records to a file, while traffic goes on",
+		Long: `Replication copies a bad delete as faithfully as anything else; a backup is the way back. Each tenant is
+saved as it was after one of its writes, with all that was acknowledged before the backup began. The
+file is compressed and checksummed, and appears only once it is whole. It is not encrypted, and has
+neither the ledger nor the credentials.`,
+		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west",
+		Args:    cobra.ExactArgs(1),
+	}
+	var tenants []string
+	tenantsFlag(command, &tenants)
+	return remote(command, func(s *session, args []string) error {
+		cluster, err := s.source()
+		if err != nil {
+			return err
+		}
+		totals, err := cluster.Backup(s.ctx, args[0], tenants)
+		if err != nil {
+			return fmt.Errorf("no backup was made: %w", err)
+		}
+		s.result(totals, "Saved %s in %s.", describeTotals(totals), args[0])
+		return nil
+	})
+}
+
+func (s *session) archive() archive.Cluster {
+	progress := s.progress()
+	return archive.Cluster{Client: s.client, Regions: s.regions, Progress: func(t archive.Totals) { progress("%s", describeTotals(t)) }}
+}
+
+// source leaves out a region that does not serve, and says if that makes what is read old.
+func (s *session) source() (archive.Cluster, error) {
+	answers := askEach(s, func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
+		return c.Status(ctx, &pb.StatusRequest{})
+	})
+	cluster := s.archive()
+	cluster.Regions = nil
+	var only *pb.StatusResponse
+	for _, a := range answers {
+		if a.value.GetState() == "serving" {
+			cluster.Regions, only = append(cluster.Regions, a.region), a.value
+		}
+	}
+	switch {
+	case only == nil && failures(answers) != nil:
+		return cluster, failures(answers)
+	case only == nil:
+		s.note("Warning: no region is serving. What is read may be old, or may turn out to be stranded.")
+		cluster.Regions = s.regions
+	case len(cluster.Regions) == 1 && only.TenantsOwned < only.Tenants && only.Link.GetLagSeconds() > caughtUp:
+		s.note("Warning: only %s is read, and its copy of %s's tenants is %s old.", only.Region.Name(), only.Region.Other().Name(), seconds(only.Link.LagSeconds))
+	}
+	return cluster, nil
+}
+
+func describeTotals(t archive.Totals) string {
+	return count(t.Tenants, "tenant") + " and " + count(t.Records, "record")
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/archive"
+)
+
+func restoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Make tenants' records what they are in a backup",
+		Long: `Checks the whole file, says what it will do, and asks. Then it puts the records that differ and deletes
+those made since, as new writes that replicate like any others. No epoch goes back: a tenant keeps the
+one it has, and a missing tenant is created above the backup's.
+
+A tenant is restored in several commits, so stop its writers first. It is safe to repeat. To fetch a
+few records back, restore the tenant under another name with --as, and copy them.`,
+		Example: `  homeport restore monday.backup --dry-run
+  homeport restore monday.backup --tenant acme
+  homeport restore monday.backup --tenant acme --as acme.monday`,
+		Args: cobra.ExactArgs(1),
+	}
+	var tenants []string
+	tenantsFlag(command, &tenants)
+	as := command.Flags().String("as", "", "restore the one tenant under this `name`")
+	dryRun := command.Flags().Bool("dry-run", false, "check the file, say what would happen, and change nothing")
+	yes := yesFlag(command)
+	return remote(command, func(s *session, args []string) error {
+		file, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		s.note("Checking %s.", args[0])
+		backup, err := archive.Check(file)
+		if err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		targets, planned, err := chooseTargets(backup, tenants, *as)
+		if err != nil {
+			return err
+		}
+		plan := describeRestore(backup, targets, planned)
+		if *dryRun {
+			s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
+			return nil
+		}
+		s.note("%s", plan)
+		if err := s.confirm(*yes, "restore"); err != nil {
+			return err
+		}
+		totals, err := s.archive().Restore(s.ctx, backup, targets)
+		if err != nil {
+			return fmt.Errorf("the restore stopped after %s; run it again to finish it: %w", count(totals.Tenants, "tenant"), err)
+		}
+		s.result(totals, "Restored %s: %s put, %s deleted.", count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
+		return nil
+	})
+}
+
+// chooseTargets maps the backup's tenants that are to be restored to the names that they get.
+func chooseTargets(backup *archive.Backup, tenants []string, as string) (targets map[string]string, planned archive.Totals, _ error) {
+	if as != "" && len(tenants) != 1 {
+		return nil, planned, errors.New("--as needs exactly one --tenant")
+	}
+	if len(tenants) == 0 {
+		tenants = slices.Collect(maps.Keys(backup.Records))
+	}
+	targets = map[string]string{}
+	for _, tenant := range tenants {
+		targets[tenant] = cmp.Or(as, tenant)
+	}
+	for tenant := range targets {
+		records, saved := backup.Records[tenant]
+		if !saved {
+			return nil, planned, fmt.Errorf("the backup has no tenant %q; nothing was changed", tenant)
+		}
+		planned.Tenants, planned.Records = planned.Tenants+1, planned.Records+records
+	}
+	return targets, planned, nil
+}
+
+func describeRestore(backup *archive.Backup, targets map[string]string, planned archive.Totals) string {
+	whom := count(planned.Tenants, "tenant")
+	if names := slices.Sorted(maps.Values(targets)); len(names) > 0 && len(names) <= 5 {
+		whom = strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("The backup is whole, and was taken at %s.\nA restore leaves %s with the %s saved then, in both regions. Later changes are overwritten, and other records deleted.",
+		moment(backup.Taken.UnixMilli()), whom, count(planned.Records, "record"))
+}

@@ -1,0 +1,137 @@
+#!/usr/bin/env python3
+"""A buyer fills an order, a line at a time, and loses nothing when a region dies.
+
+Run `make demo`, then this, and type an item on each line. Meanwhile, in another terminal:
+
+    bin/homeport local cut          # now add some items: West does not get them
+    bin/homeport local kill east    # and add another
+
+Three headers do the work:
+
+    Idempotency-Key   a write can be sent again, anywhere, until it is answered
+    If-Match          a write never overwrites a change that the buyer has not seen
+    Homeport-After    a read shows the buyer's own writes, or says that a failover cut them off
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import os
+import ssl
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+
+PATIENCE = 60  # seconds; a failover takes about six
+
+
+class Refused(Exception):
+    """An answer that sending the request again would not change."""
+
+    def __init__(self, problem):
+        super().__init__(f"{problem['code']}: {problem['detail']}")
+        self.code = problem["code"]
+
+
+class Homeport:
+    """Sends each request until some node of some region answers it."""
+
+    def __init__(self, cluster_file):
+        with open(cluster_file) as file:
+            cluster = json.load(file)
+        ca = cluster.get("ca") and os.path.join(os.path.dirname(cluster_file), cluster["ca"])
+        self.opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
+        self.authorization = {"Authorization": "Bearer " + cluster["token"]}
+        self.nodes = itertools.cycle(node["http"] for region in ("east", "west") for node in cluster["regions"][region])
+        self.node = next(self.nodes)
+
+    def send(self, method, path, body=None, headers=None):
+        """Returns the answer's body and headers. The request must be safe to repeat."""
+        data = None if body is None else json.dumps(body).encode()
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            request = urllib.request.Request(self.node + path, data, {**self.authorization, **(headers or {})}, method=method)
+            try:
+                with self.opener.open(request, timeout=5) as answer:
+                    return json.load(answer), answer.headers
+            except urllib.error.HTTPError as answer:
+                if answer.code not in (429, 503):
+                    raise Refused(json.load(answer)) from None
+                trouble, pause = answer, float(answer.headers.get("Retry-After", 0.2))
+            except (OSError, http.client.HTTPException) as error:
+                trouble, pause = error, 0.2  # no answer: a write may have been made, or not
+            if time.monotonic() > deadline:
+                raise trouble
+            self.node = next(self.nodes)
+            time.sleep(pause)
+
+
+class Order:
+    """One buyer's view of an order, which others may be changing too."""
+
+    def __init__(self, homeport, tenant, key):
+        self.homeport = homeport
+        self.path = f"/v1/tenants/{tenant}/records/{key}"
+        self.token = None  # of this buyer's latest write
+        self.basket = []   # every line that this buyer has added
+
+    def add(self, item):
+        """Returns the order, once it has every line of the basket."""
+        self.basket.append({"id": str(uuid.uuid4()), "item": item})
+        while True:
+            order, condition = self.read()
+            missing = [line for line in self.basket if line not in order["lines"]]
+            if not missing:
+                return order
+            self.write(order, condition, missing[0])
+
+    def read(self):
+        """Returns the order, and the condition under which it is still so."""
+        try:
+            after = {"Homeport-After": self.token} if self.token else {}
+            order, headers = self.homeport.send("GET", self.path, headers=after)
+            return order, {"If-Match": headers["ETag"]}
+        except Refused as refusal:
+            if refusal.code == "not_found":
+                return {"lines": []}, {"If-None-Match": "*"}
+            if refusal.code not in ("stranded", "lost"):
+                raise
+        print("A failover cut off your last changes; making them again.")
+        self.token = None
+        return self.read()
+
+    def write(self, order, condition, line):
+        # The line's id is the key. If this repeats a stranded write, the ledger sees that, and closes it.
+        headers = {"Idempotency-Key": line["id"], **condition}
+        try:
+            saved, _ = self.homeport.send("PUT", self.path, {"lines": order["lines"] + [line]}, headers)
+            self.token = saved["token"]
+            print(f"Saved {line['item']} in {'east' if saved['epoch'] % 2 else 'west'}, epoch {saved['epoch']}.")
+        except Refused as refusal:
+            if refusal.code != "precondition_failed":  # the order has changed; add() looks again
+                raise
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--cluster", default=os.environ.get("HOMEPORT_CLUSTER", ".homeport/cluster.json"))
+    parser.add_argument("--tenant", default="harbour-cafe")
+    parser.add_argument("--order", default=f"order-{int(time.time())}")
+    args = parser.parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+
+    homeport = Homeport(args.cluster)
+    homeport.send("PUT", f"/v1/tenants/{args.tenant}", {"home": "east"})
+    order = Order(homeport, args.tenant, args.order)
+    print(f"Type the items of {args.order}, one a line. Ctrl-D ends.")
+    for item in filter(None, map(str.strip, sys.stdin)):
+        print("The order has:", ", ".join(line["item"] for line in order.add(item)["lines"]))
+
+
+if __name__ == "__main__":
+    main()
