@@ -56,7 +56,7 @@ func TestDocumentsKeepTheirBytes(t *testing.T) {
 
 func TestEveryTruncationIsRefused(t *testing.T) {
 	file := smallBackup(t)
-	for size := range len(file) {
+	for size := range file {
 		if _, err := Check(bytes.NewReader(file[:size])); err == nil {
 			t.Errorf("%d of %d bytes passed", size, len(file))
 		}
