@@ -61,7 +61,8 @@ type call struct {
 	abandoned         atomic.Bool // its caller has stopped waiting
 
 	region   *region
-	node     *node // of the latest attempt
+	node     *node         // of the latest attempt
+	left     time.Duration // when that was sent
 	attempts int
 	misses   int       // times that it found its region unavailable, sent or not
 	unknown  bool      // some attempt may have been applied

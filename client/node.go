@@ -43,6 +43,7 @@ type node struct {
 
 	// For choosing a node without a lock.
 	owed     atomic.Int32
+	speed    speed
 	boarding atomic.Bool              // a batch is waiting to leave
 	reads    timetable                // shared with the other copies of its shards, if its address is their first
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
@@ -126,6 +127,9 @@ func (n *node) heard(responses []*pb.Response) {
 		}
 	}
 	n.mu.Unlock()
+	if i := slices.IndexFunc(calls, func(k *call) bool { return k != nil && k.traits.prompt }); i >= 0 {
+		n.speed.observe(clock() - calls[i].left)
+	}
 	for i, k := range calls {
 		if k != nil {
 			k.answered(responses[i])
@@ -135,6 +139,7 @@ func (n *node) heard(responses []*pb.Response) {
 
 // sweep runs once a tick: it probes a quiet node, and takes back the calls that should wait no longer.
 func (n *node) sweep(now time.Time) {
+	n.speed.fade()
 	if n.owed.Load() == 0 && n.quiet.Load() == 0 {
 		return
 	}

@@ -58,10 +58,8 @@ func (r *region) choose(k *call, worst health) *node {
 			}
 		}
 	}
-	for _, n := range copies {
-		if n != k.node && n.boarding.Load() && n.health() == answering && !n.lagsBehind(copies) {
-			return n
-		}
+	if n := quickest(copies, k.node); n != nil {
+		return n
 	}
 	for _, nodes := range [...][]*node{copies, routes.nodes} {
 		if n := lessBusy(nodes, k.node, worst); n != nil {

@@ -17,10 +17,12 @@ type traits struct {
 	roams bool
 	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
 	patient bool
+	// prompt: a copy answers it at once, so its wait is a measure of the node.
+	prompt bool
 }
 
 func traitsOf(r *pb.Request) traits {
-	t := traits{writes: r.Writes(), repeatable: true}
+	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
 	switch r.Body.(type) {
 	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant:
 		t.roams, t.patient = true, true

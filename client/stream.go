@@ -168,7 +168,8 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 	if len(n.queue) == 0 {
 		return nil, 0
 	}
-	if wait = n.due - clock(); wait > 0 && len(n.queue) < batchRequests {
+	now := clock()
+	if wait = n.due - now; wait > 0 && len(n.queue) < batchRequests {
 		return nil, wait
 	}
 	count, size := 0, 0
@@ -181,6 +182,7 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 		n.lastID++
 		n.sent[n.lastID] = k
 		k.attempts++
+		k.left = now
 		frame = appendRequest(frame, k.encoded, n.lastID)
 	}
 	n.queue = slices.Delete(n.queue, 0, count)

@@ -13,8 +13,6 @@ const (
 	readGap  = 2 * time.Millisecond
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
 	spareBatches = 3
-	// A copy that owes this many more answers than another is not boarded.
-	lagCalls = 64
 )
 
 var start = time.Now()
@@ -77,13 +75,4 @@ func (n *node) firstOf(copies []*node) *node {
 		}
 	}
 	return n
-}
-
-func (n *node) lagsBehind(copies []*node) bool {
-	for _, other := range copies {
-		if other.health() == answering && n.owed.Load() > 2*other.owed.Load()+lagCalls {
-			return true
-		}
-	}
-	return false
 }

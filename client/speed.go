@@ -1,0 +1,54 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// A copy is passed over for reads while it takes half as long again as another, and this much more,
+// or owes twice as many answers, and this many more.
+const (
+	slackTime  = 300 * time.Microsecond
+	slackCalls = 64
+)
+
+// speed is how long a node has lately taken to answer a plain read. Updates may race; it is only a guide.
+type speed struct{ mean atomic.Int64 }
+
+func (s *speed) get() time.Duration { return time.Duration(s.mean.Load()) }
+
+func (s *speed) observe(took time.Duration) {
+	s.mean.Add(int64(min(took, time.Second)-s.get()) / 16)
+}
+
+// fade runs once a tick, so that a node that is passed over is in time tried again.
+func (s *speed) fade() { s.mean.Add(-s.mean.Load() / 64) }
+
+func (n *node) keepsUpWith(copies []*node) bool {
+	for _, other := range copies {
+		if other.health() == answering &&
+			(n.owed.Load() > 2*other.owed.Load()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime) {
+			return false
+		}
+	}
+	return true
+}
+
+// quickest returns a copy that keeps up with the others: the one whose batch is about to leave, or any.
+func quickest(copies []*node, avoid *node) (chosen *node) {
+	if len(copies) == 0 {
+		return nil
+	}
+	first := rand.IntN(len(copies))
+	for i := range copies {
+		n := copies[(first+i)%len(copies)]
+		boarding := n.boarding.Load()
+		if (chosen == nil || boarding) && n != avoid && n.health() == answering && n.keepsUpWith(copies) {
+			if chosen = n; boarding {
+				break
+			}
+		}
+	}
+	return chosen
+}
