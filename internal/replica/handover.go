@@ -24,10 +24,15 @@ func (g *Group) tendHandOver() bool {
 		return false
 	}
 	if p := g.successor(mustLeave); p != nil && h.now >= l.handOverAt {
-		l.successor, l.handOverBy = p, h.now+handOverTime
-		g.touch()
+		g.beginHandOver(p)
 	}
 	return true
+}
+
+func (g *Group) beginHandOver(to *peer) {
+	g.lead.successor, g.lead.handOverBy = to, g.host.now+handOverTime
+	g.wake()
+	g.touch()
 }
 
 func (g *Group) successor(mustLeave bool) *peer {
@@ -39,7 +44,7 @@ func (g *Group) successor(mustLeave bool) *peer {
 	for _, node := range candidates {
 		p := h.peers[raftID(node)]
 		if p != nil && p.fit() && slices.Contains(g.roster().GetVoters(), node) && g.caughtUp(node) &&
-			(mustLeave || h.now-p.steadySince >= steadyFor) {
+			(mustLeave || h.now-p.steadySince >= steadyFor && h.now >= p.slowUntil) {
 			return p
 		}
 	}

@@ -31,10 +31,11 @@ type Host struct {
 	config Config
 	name   string
 
-	folder *folder
-	store  *store
-	logs   *logStore
-	syncer syncer
+	folder     *folder
+	store      *store
+	logs       *logStore
+	syncer     syncer
+	turnaround turnaround
 
 	retiring     bool
 	keepLogUntil ticks
@@ -176,6 +177,7 @@ func (h *Host) tick() {
 	h.m.After(tick, h.tick)
 
 	h.syncer.watch()
+	h.watchSpeed()
 	h.eraseDamaged()
 	h.retireSegments()
 	if h.now%second == 0 {

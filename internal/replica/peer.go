@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/replica/replicapb"
@@ -26,7 +27,11 @@ type peer struct {
 	heardAt     ticks // zero if it is silent
 	hearsUs     bool
 	stalled     bool
+	turnaround  time.Duration
 	steadySince ticks // when it last came up, or stalled
+
+	slowUntil ticks // leadership does not return to it before then
+	rest      ticks
 
 	wantedUntil ticks
 	askedUntil  ticks
@@ -103,6 +108,7 @@ func (p *peer) pulse() {
 		return
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	pulse.TurnaroundUs = uint32(h.turnaround.mean.Microseconds())
 	if p.heardAt != 0 {
 		pulse.Hears = p.life
 	}
@@ -130,6 +136,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	if pulse.Stalled {
 		p.steadySince = h.now
 	}
+	p.compareSpeed(time.Duration(pulse.TurnaroundUs) * time.Microsecond)
 	p.address, p.stalled = from.Peer, pulse.Stalled
 
 	wasSilent := p.heardAt == 0

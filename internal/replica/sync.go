@@ -101,6 +101,7 @@ func (s *syncer) start() {
 		synced()
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		s.judge(ended.Sub(began))
+		h.turnaround.add(h.m.Now().Sub(began))
 		s.release()
 		h.turnSoon()
 	})

@@ -534,7 +534,9 @@ type Pulse struct {
 	// The sender's disk is too slow for it to lead.
 	Stalled bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The sender is shutting down.
-	Farewell      bool `protobuf:"varint,4,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	Farewell bool `protobuf:"varint,4,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	// How long its syncs have lately taken to come back to its loop. Zero if it is idle.
+	TurnaroundUs  uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *Pulse) GetFarewell() bool {
 		return x.Farewell
 	}
 	return false
+}
+
+func (x *Pulse) GetTurnaroundUs() uint32 {
+	if x != nil {
+		return x.TurnaroundUs
+	}
+	return 0
 }
 
 // Transfer is one step of sending a snapshot. Each is answered by a receipt before the next is sent.
@@ -952,12 +961,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
-	"\aleading\x18\r \x01(\bR\aleading\"k\n" +
+	"\aleading\x18\r \x01(\bR\aleading\"\x90\x01\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
-	"\bfarewell\x18\x04 \x01(\bR\bfarewell\"\xea\x01\n" +
+	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
+	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\"\xea\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +

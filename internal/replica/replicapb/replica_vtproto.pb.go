@@ -180,6 +180,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.Wanted = m.Wanted
 	r.Stalled = m.Stalled
 	r.Farewell = m.Farewell
+	r.TurnaroundUs = m.TurnaroundUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -737,6 +738,11 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnaroundUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnaroundUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Farewell {
 		i--
 		if m.Farewell {
@@ -1252,6 +1258,9 @@ func (m *Pulse) SizeVT() (n int) {
 	}
 	if m.Farewell {
 		n += 2
+	}
+	if m.TurnaroundUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnaroundUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2596,6 +2605,25 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Farewell = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnaroundUs", wireType)
+			}
+			m.TurnaroundUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnaroundUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4437,6 +4465,25 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Farewell = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnaroundUs", wireType)
+			}
+			m.TurnaroundUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnaroundUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
