@@ -22,11 +22,11 @@ function roundUp(value) {
 }
 
 /** Splits points into runs that can be joined by a line. */
-function runs(points) {
+function runs(points, belongs) {
   const all = [];
   points.forEach(([at, value], i) => {
-    if (!Number.isFinite(value)) return;
-    if (!Number.isFinite(points[i - 1]?.[1]) || at - points[i - 1][0] > gapMs) all.push([]);
+    if (!belongs(value)) return;
+    if (!belongs(points[i - 1]?.[1]) || at - points[i - 1][0] > gapMs) all.push([]);
     all.at(-1).push([at, value]);
   });
   return all;
@@ -47,10 +47,12 @@ export function chart({ name, note, format, least, lines }) {
     const [, value] = points.findLast(([at]) => at <= readAt && at > readAt - gapMs) ?? [];
     return h('div', { class: region }, h('dt', label), h('dd', value === undefined ? '–' : format(value)));
   };
-  const drawing = ({ region, points }) => runs(points).map(run => {
+  const drawing = ({ region, points }) => runs(points, Number.isFinite).map(run => {
     const line = `M${run.map(([at, value]) => `${x(at)},${y(value)}`).join('L')}`;
     return [h('path.area', { class: region, d: `${line}V100H${x(run[0][0])}Z` }), h('path.line', { class: region, d: line })];
   });
+  const offTheScale = ({ region, points }) => runs(points, value => value === Infinity)
+    .map(run => h('path.endless', { class: region, d: `M${x(run[0][0])},0H${x(run.at(-1)[0])}V100H${x(run[0][0])}Z` }));
   return h('figure.chart',
     h('figcaption', h('h3', name, ' ', h('span.aside', note)), h('dl', lines.map(reading))),
     h('.plot', { 'aria-hidden': 'true', onpointermove: point, onpointerleave: point },
@@ -58,6 +60,6 @@ export function chart({ name, note, format, least, lines }) {
       h('svg', { viewBox: '0 -2 100 104', preserveAspectRatio: 'none' },
         h('path.grid', { d: 'M0,0H100M0,50H100M0,100H100' }),
         pointed !== null && h('path.cursor', { d: `M${pointed * 100},0V100` }),
-        lines.map(drawing)),
+        lines.map(offTheScale), lines.map(drawing)),
       h('.axis', h('span', `${duration(spanMs / 1000)} ago`), h('span', pointed === null ? 'now' : `at ${duration(Math.round((now - readAt) / 1000))} ago`))));
 }

@@ -12,7 +12,7 @@ export function parseLedger(text) {
   for (const { 0: token, index } of tokens) {
     if (token === ':' && documentNames.has(previous)) {
       const end = endOfValue(tokens);
-      const document = text.slice(index + 1, end);
+      const document = text.slice(index + 1, end).trim();
       quoted += text.slice(copied, index + 1) + (document === 'null' ? document : JSON.stringify(document));
       copied = end;
       previous = '';
@@ -29,6 +29,21 @@ function endOfValue(tokens) {
     depth += nesting[token] ?? 0;
     if (depth === 0) return index + token.length;
   }
+}
+
+const deepestIndent = 16;
+
+/** Lays a document out in lines, changing nothing but its spaces. */
+export function indent(document) {
+  let [text, depth, previous] = ['', 0, ''];
+  for (const [token] of tokensOf(document)) {
+    if (nesting[token] < 0) depth--;
+    const breaks = previous === ',' || (nesting[previous] > 0) !== (nesting[token] < 0);
+    text += (breaks ? `\n${'  '.repeat(Math.min(depth, deepestIndent))}` : '') + (token === ':' ? ': ' : token);
+    if (nesting[token] > 0) depth++;
+    previous = token;
+  }
+  return text;
 }
 
 /** Maps the path of each of a document's leaves, such as lines[0].crates, to its text. */

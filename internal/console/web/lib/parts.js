@@ -18,8 +18,8 @@ export const tenantLink = name => h('a.name', { href: `#/tenants/${name}` }, nam
 export const fact = (name, value) => h('div', h('dt', name), h('dd', value ?? '–'));
 export const empty = text => h('p.empty', text);
 
-/** Words from the server, whose `commands` are set as code. */
-export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part));
+/** Words from the server. Its `commands` are set as code, and the regions get their capitals. */
+export const prose = text => title(text).split('`').map((part, i) => (i % 2 ? h('code', part) : part.replace(/(?<= )(east|west)(?=[ ,;]|\.?$)/g, title)));
 
 export function trouble(problem) {
   return problem && h('p.notice.bad', { role: 'alert' }, prose(problem.message), problem.uncertain && ' It may have taken effect: look before you try again.');

@@ -1,13 +1,25 @@
 // A stranded write's records: before, stranded and current, side by side and field by field.
 
-import { compare } from '../lib/documents.js';
+import { compare, indent } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
 import { plural } from '../lib/format.js';
 
 // A write may have a thousand records of a megabyte. This much is shown unasked.
 const [fewRecords, fewFields, fewCharacters] = [5, 8, 120];
 
-const compared = new WeakMap();
+// The page is drawn every second, and a record is worked through only once.
+function remembered(work) {
+  const results = new WeakMap();
+  return op => results.get(op) ?? results.set(op, work([op.before, op.value, op.current])).get(op);
+}
+
+const indented = remembered(documents => documents.map(text => indent(text ?? '')));
+const compared = remembered(documents => {
+  const { differing, same } = compare(documents);
+  // What the write itself changed must not be crowded out.
+  const byTheWrite = ({ texts: [before, stranded] }) => before !== stranded;
+  return { first: differing.sort((a, b) => byTheWrite(b) - byTheWrite(a)).slice(0, fewFields), more: differing.length - fewFields, same };
+});
 const unfolded = new WeakSet();
 
 function unfold(thing, label) {
@@ -27,18 +39,15 @@ function cells([before, stranded, current], draw) {
 }
 
 function record(op) {
-  const documents = [op.before, op.value, op.current];
-  if (!compared.has(op)) compared.set(op, compare(documents));
-  const { differing, same } = compared.get(op);
-  const more = differing.length - fewFields;
+  const { first, more, same } = compared(op);
   const presence = [op.before === null && 'Absent', op.value === null ? 'Deleted' : op.before === null && 'Created', op.current === null && 'Absent'];
   const hidden = [more > 0 && `${plural(more, 'more field differs', 'more fields differ')}`, same > 0 && `${plural(same, 'field is', 'fields are')} the same`];
   return h('tbody',
     h('tr.record', h('th', { scope: 'rowgroup' }, op.key), presence.map(word => h('td', word))),
-    differing.slice(0, fewFields).map(({ path, texts }) => h('tr',
+    first.map(({ path, texts }) => h('tr',
       h('th', { scope: 'row' }, clipped(path) || '(document)'), cells(texts, text => (text === undefined ? h('span.aside', '–') : clipped(text))))),
     h('tr.rest', h('th', { scope: 'row' }, unfold(op, 'Whole documents')),
-      unfolded.has(op) ? documents.map(text => h('td', h('pre', { tabindex: 0 }, text))) : h('td.aside', { colspan: 3 }, hidden.filter(Boolean).join(' · '))));
+      unfolded.has(op) ? indented(op).map(text => h('td', h('pre', { tabindex: 0 }, text))) : h('td.aside', { colspan: 3 }, hidden.filter(Boolean).join(' · '))));
 }
 
 export function comparison(item) {

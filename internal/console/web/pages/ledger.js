@@ -50,24 +50,28 @@ function stranded(item, earlier, learn) {
   const changed = item.ops.filter(op => op.current !== op.before);
   const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => changed.some(({ key }) => key === op.key)));
   const contested = changed.length > 0 || item.problem?.code === 'precondition_failed';
-  let advice = 'Nothing has touched its records since.';
-  if (changed.length) advice = awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'Written to since: a replay would overwrite that.';
+  let advice = 'Its records are as it found them.';
+  if (changed.length) advice = awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'Changed since: a replay would overwrite that.';
   if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
 
-  const replay = () => resolve(item, 'replay', {}).then(learn, problem => {
+  const replay = () => resolve(item, 'replay', {}).then(learn, async problem => {
+    // Before anyone is offered to overwrite the records, they are read again. An id serves as a cursor.
+    const again = await list(item.tenant, 'any', item.id, 1).catch(() => null);
+    if (again?.items[0]?.id === item.id) learn(again.items[0]);
     item.problem = problem;
     redraw();
   });
   return h('article.panel.stranded', { key: item.id },
     h('header',
-      h('div', h('h3', `Seq ${count(item.seq)}`), badge(item.state), h('span', { class: open && contested ? 'warn' : 'aside', role: 'status' }, advice)),
+      h('div',
+        h('.actions', h('h3', `Seq ${count(item.seq)}`), badge(item.state), h('span', { class: open && contested && 'warn', role: 'status' }, advice)),
+        h('p.aside', `Written ${moment(item.written_unix_ms)} under epoch ${item.epoch} · stranded in term ${item.term}`,
+          item.idempotency_key && [' · idempotency key ', h('span.name', item.idempotency_key)])),
       open && h('.actions',
         h('button', { onclick: () => discard(item, learn) }, 'Discard…'),
         contested ? h('button', { onclick: () => force(item, learn) }, 'Replay anyway…') : h('button.primary', { onclick: replay }, 'Replay'))),
     trouble(item.problem),
-    comparison(item),
-    h('p.aside', `Written ${moment(item.written_unix_ms)} under epoch ${item.epoch} · stranded in term ${item.term}`,
-      item.idempotency_key && [' · idempotency key ', h('span.name', item.idempotency_key)]));
+    comparison(item));
 }
 
 function discard(item, learn) {

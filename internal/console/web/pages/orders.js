@@ -24,7 +24,7 @@ async function follow(path, order, open) {
   return () => {
     const latest = operation.value ?? started;
     return h('.outcome', { role: 'status' },
-      h('p', badge(latest.state), h('span.aside', ` Operation ${latest.id}`)),
+      h('p.actions', badge(latest.state), h('span.aside', `Operation ${latest.id}`)),
       progress(latest),
       latest.detail && h('p', prose(`${latest.detail}.`)),
       latest.state === 'running' && h('p.aside', 'It goes on if you close this.'),

@@ -56,8 +56,8 @@ function judge(cluster, concerns) {
 function verdict(cluster, concerns) {
   const [tone, sentence, meaning, section] = judge(cluster, concerns);
   const ways = { ownership: 'Failover and failback', ledger: 'Open the ledger' };
-  // The server's alarms are worded for a terminal, and some only repeat the sentence.
-  const rest = concerns.filter(([text]) => title(text) !== sentence && !(section === 'ledger' && text.includes('stranded writes')));
+  // Some alarms would only repeat the sentence, or the ledger's tally in the masthead.
+  const rest = concerns.filter(([text]) => title(text) !== sentence && !text.includes('homeport stranded'));
   return [
     h('header.heading.verdict', { class: tone },
       h('div', h('h1', sentence), h('p', meaning)),
@@ -71,16 +71,19 @@ function region(cluster, name) {
   const { status, nodes, now, far } = cluster.side(name);
   const members = status.fresh && nodes.fresh;
   const known = (value, format) => (value === undefined ? null : format(value));
-  let whereabouts = 'You are here';
-  if (far) whereabouts = status.problem && status.at ? `Last heard ${since(status.at)} ago` : elsewhere(cluster.anotherNode(name), 'Its console', 'a');
+  // The link stays during a cut: a browser that can follow it has told a cut from a death.
+  const whereabouts = far ? elsewhere(cluster.anotherNode(name), 'Its console', 'a') : 'You are here';
+  const facts = [
+    fact('Writes/s', known(now?.writes, compact)),
+    fact('Reads/s', known(now?.reads, compact)),
+    fact('Nodes up', members && `${members.filter(node => node.state !== 'down').length} of ${members.length}`),
+    fact('Term', status.fresh?.term),
+  ];
   return h('article.region', { class: name },
     h('header', h('h2', regionName(name)), (status.fresh || status.problem) && badge(status.fresh?.state ?? 'unreachable'), h('span.aside', whereabouts)),
-    h('p.figure', h('strong', count(cluster.owned(name))), ' tenants owned'),
-    h('dl.facts',
-      fact('Writes/s', known(now?.writes, compact)),
-      fact('Reads/s', known(now?.reads, compact)),
-      fact('Nodes up', members && `${members.filter(node => node.state !== 'down').length} of ${members.length}`),
-      fact('Term', status.fresh?.term)));
+    h('p.figure', h('strong', count(cluster.owned(name))), cluster.owned(name) === 1 ? ' tenant owned' : ' tenants owned',
+      cluster.status.shards_silent > 0 && ', in the shards that answer'),
+    h('dl.facts', status.problem ? fact('Last heard', status.at ? `${since(status.at)} ago` : 'Not since this page was opened') : facts));
 }
 
 function link(cluster) {

@@ -3,7 +3,7 @@
 import { get, query, watch } from '../lib/api.js';
 import { regions } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
-import { count, moment, plural, title } from '../lib/format.js';
+import { count, duration, moment, plural, title } from '../lib/format.js';
 import { elsewhere, empty, fact, heading, panel, regionName, shown, table } from '../lib/parts.js';
 import { move } from './orders.js';
 
@@ -28,27 +28,31 @@ export function tenant({ cluster, name: spelled, signal }) {
 }
 
 function position(region, { fresh: known, problem }, { fresh: theirs }) {
-  const name = ['As ', regionName(region), ' knows it'];
+  const name = [regionName(region), h('span.aside', ' as it knows the tenant')];
   if (!known) return panel(name, empty(problem?.message ?? 'Loading…'));
-  const gap = theirs && theirs.seq - known.seq;
-  let standing = known.owner === region ? 'takes its writes' : 'follows the owner';
-  if (theirs && known.owner !== region) standing = gap > 0 ? `${plural(gap, 'write')} behind` : 'in step';
   return panel(name,
-    h('p.figure', h('strong', `Seq ${count(known.seq)}`), ` ${standing}`),
+    h('p.figure', h('strong', `Seq ${count(known.seq)}`), ` ${standing(region, known, theirs)}`),
     h('dl.facts', fact('Home', regionName(known.home)), fact('Owner', regionName(known.owner)), fact('Epoch', count(known.epoch))));
+}
+
+function standing(region, known, theirs) {
+  if (theirs?.epoch > known.epoch) return `has yet to learn of epoch ${theirs.epoch}`;
+  if (known.owner === region) return 'takes its writes';
+  if (!theirs) return 'follows the owner';
+  return theirs.seq > known.seq ? `${plural(theirs.seq - known.seq, 'write')} behind` : 'in step';
 }
 
 /** Each epoch is as wide as it was long, but never too narrow for its name. */
 function timeline(history) {
   const lasted = i => Math.max(1, (history[i + 1]?.unix_ms ?? Date.now()) - history[i].unix_ms);
   return h('.timeline', { 'aria-hidden': 'true' },
-    history.map(({ epoch, owner }, i) => h('span', { class: owner, style: `flex-grow: ${lasted(i)}` }, epoch)));
+    history.map(({ epoch, owner }, i) => h('span', { class: owner, style: `flex-grow: ${lasted(i)}` }, epoch, h('span.aside', ` for ${duration(lasted(i) / 1000)}`))));
 }
 
 function epochs(history, lastSeq) {
   const rows = history.map(({ epoch, owner, cause, unix_ms, after_seq }, i) => {
     const last = history[i + 1]?.after_seq ?? lastSeq;
-    const writes = last > after_seq ? `${count(after_seq + 1)} to ${count(last)}` : 'None';
+    const writes = ['None', count(last)][last - after_seq] ?? `${count(after_seq + 1)} to ${count(last)}`;
     return [count(epoch), regionName(owner), causes[cause] ?? cause, moment(unix_ms), writes];
   });
   return table(['Epoch', 'Owner', 'Cause', 'From', '#Writes, by seq'], rows.reverse());

@@ -13,7 +13,7 @@ export function tenants({ cluster, parameters: { owner = '', cursor }, signal })
   const chosen = () => movable().filter(name => ticked.has(name));
 
   const tick = (names, label) => h('input', {
-    type: 'checkbox', 'aria-label': label, checked: names.length > 0 && names.every(name => ticked.has(name)),
+    type: 'checkbox', disabled: names.length === 0, 'aria-label': label, checked: names.length > 0 && names.every(name => ticked.has(name)),
     onchange({ target }) {
       for (const name of names) ticked[target.checked ? 'add' : 'delete'](name);
       redraw();
