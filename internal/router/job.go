@@ -237,6 +237,9 @@ func (r *Router) passed(j *job, a *routerpb.Answer) {
 	if j.Question == nil {
 		return
 	}
+	if a.GetResponse() == nil && !a.GetDeclined() && j.GetMove() == nil {
+		a = nil // an answer that says nothing is as good as none
+	}
 	j.uncertain = j.uncertain || j.out && a == nil
 	switch j.out = false; {
 	case a == nil && !j.repeatable():
