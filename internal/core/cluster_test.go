@@ -21,7 +21,7 @@ const east, west = pb.East, pb.West
 
 // cluster is two regions of whole nodes and a witness, for telling one story at a time.
 type cluster struct {
-	*testing.T
+	testing.TB
 	*sim.World
 	config core.Config
 	nodes  map[pb.Region][]*node
@@ -42,7 +42,11 @@ func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
 
 func newClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, World: sim.NewWorld(1), nodes: map[pb.Region][]*node{}}
+	return startCluster(t, nodes, configure...)
+}
+
+func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *cluster {
+	c := &cluster{TB: t, World: sim.NewWorld(1), nodes: map[pb.Region][]*node{}}
 	c.config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1 << 20, Shards: 2, Witness: "witness:1"}
 	for _, f := range configure {
 		f(&c.config)
@@ -118,7 +122,7 @@ func (c *cluster) cut() {
 	c.Blocked = func(from, to machine.Peer) bool {
 		return from.Site != to.Site && from.Site != machine.Witness && to.Site != machine.Witness
 	}
-	c.World.Run(2500 * time.Millisecond)
+	c.Run(2500 * time.Millisecond)
 }
 
 func (c *cluster) heal() { c.Blocked = nil }
@@ -150,7 +154,7 @@ func (c *cluster) expect(code pb.Code, region pb.Region, request *pb.Request) *p
 
 func (c *cluster) eventually(what string, done func() bool) {
 	c.Helper()
-	for end := c.Now() + 2*time.Minute; !done(); c.World.Run(200 * time.Millisecond) {
+	for end := c.Now() + 2*time.Minute; !done(); c.Run(200 * time.Millisecond) {
 		if c.Now() > end {
 			c.Fatalf("never: %s", what)
 		}

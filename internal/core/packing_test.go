@@ -31,7 +31,7 @@ func TestPackedWritesAreStrandedAndReplayed(t *testing.T) {
 			for n := range writes {
 				c.must(west, put("acme", "b", alike("west", n), fmt.Sprint("west", n)))
 			}
-			c.World.Run(5 * time.Second)
+			c.Run(5 * time.Second)
 			c.heal()
 			c.start(east)
 			c.converge()

@@ -56,7 +56,7 @@ func TestAFarWriteThatIsDeliveredLateIsNotApplied(t *testing.T) {
 	}
 	equal(c, "outcome unknown", c.expect(pb.Code_CODE_OWNER_UNREACHABLE, west, put("acme", "late", "1", "")).GetError().OutcomeUnknown, true)
 	c.Delay = usual
-	c.World.Run(5 * time.Second)
+	c.Run(5 * time.Second)
 	c.converge()
 	equal(c, "seq", c.tenant(east, "acme").Seq, 0)
 }
@@ -69,13 +69,13 @@ func TestLogsAreTrimmedOnlyBehindTheOtherRegion(t *testing.T) {
 	}
 	c.cut()
 	c.must(east, put("acme", "a", "1", ""))
-	c.World.Run(10 * time.Second)
+	c.Run(10 * time.Second)
 	kept := c.must(east, readLog(nil)).GetReadLog().Items
 	equal(c, "entries kept", len(kept), 1)
 	equal(c, "its seq", kept[0].Seq, 1)
 	c.heal()
 	c.converge()
-	c.World.Run(10 * time.Second)
+	c.Run(10 * time.Second)
 	for _, region := range []pb.Region{east, west} {
 		c.expect(pb.Code_CODE_TRIMMED, region, readLog(new(kept[0].Offset-1)))
 	}
@@ -84,11 +84,11 @@ func TestLogsAreTrimmedOnlyBehindTheOtherRegion(t *testing.T) {
 func TestIdempotencyKeysLastAnHourAndThenGo(t *testing.T) {
 	c := newCluster(t, func(config *core.Config) { config.LogRetention = 3 * time.Hour })
 	c.create("acme", east)
-	c.World.Run(55 * time.Minute)
+	c.Run(55 * time.Minute)
 	c.must(east, put("acme", "a", "1", "key"))
-	c.World.Run(time.Hour)
+	c.Run(time.Hour)
 	equal(c, "seq of a repeat", c.must(east, put("acme", "a", "1", "key")).GetCommit().Seq, 1)
 	c.expect(pb.Code_CODE_IDEMPOTENCY_MISMATCH, east, put("acme", "a", "2", "key"))
-	c.World.Run(11 * time.Minute)
+	c.Run(11 * time.Minute)
 	equal(c, "seq of a very late repeat", c.must(east, put("acme", "a", "1", "key")).GetCommit().Seq, 2)
 }

@@ -128,13 +128,14 @@ func TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded(t *testing.T) {
 	for i := range 20 {
 		c.must(west, put("acme", fmt.Sprint(i), fmt.Sprintf(`"%*d"`, 100_000, i), ""))
 	}
-	c.World.Run(5 * time.Second)
+	c.Run(5 * time.Second)
 	c.expect(pb.Code_CODE_TRIMMED, west, &pb.Request{Body: &pb.Request_ReadLog{
 		ReadLog: &pb.ReadLogRequest{Origin: west, Shard: pb.ShardOf("acme", 2), After: new(uint64(10))},
 	}})
 	c.heal()
 	c.start(east)
 	c.converge()
+	equal(c, "the ledger's length", len(c.ledger(east)), 1)
 	equal(c, "the ledger's token", c.ledger(east)[0].Token, token)
 	equal(c, "loss windows", len(c.takeovers(east)[0].LossWindows), 0)
 	c.expect(pb.Code_CODE_STRANDED, east, get("acme", "a", token))
