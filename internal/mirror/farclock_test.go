@@ -1,0 +1,54 @@
+package mirror
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+func durations(most time.Duration) *rapid.Generator[time.Duration] {
+	return rapid.Map(rapid.Int64Range(0, int64(most)), func(n int64) time.Duration { return time.Duration(n) })
+}
+
+// drifting draws a clock, as a function of true time, that is at most one percent off.
+func drifting(t *rapid.T) func(time.Duration) machine.Instant {
+	origin, perMille := machine.Instant(durations(1000*time.Hour).Draw(t, "origin")), rapid.Int64Range(990, 1010).Draw(t, "rate")
+	return func(at time.Duration) machine.Instant { return origin.Add(at * time.Duration(perMille) / 1000) }
+}
+
+// A far write's expiry rests on this: the receiver's clock has passed it by the time the sender gives up.
+func TestTheFarClockIsNeverOverestimated(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var c farClock
+		near, now := drifting(t), time.Minute
+		for life := range uint64(2) {
+			far := drifting(t)
+			for range rapid.IntRange(1, 20).Draw(t, "readings") {
+				now += durations(time.Second).Draw(t, "gap")
+				delay, ahead := durations(10*time.Second).Draw(t, "delay"), durations(time.Second).Draw(t, "ahead")
+				c.observe(life+1, far(now-delay), near(now))
+				const rounding = 2 * time.Nanosecond
+				short := far(now + ahead).Sub(c.atLeast(near(now + ahead)))
+				if short < -rounding || short > delay+(delay+ahead)/20+rounding {
+					t.Fatalf("%v after a reading that was %v late, the bound is %v short", ahead, delay, short)
+				}
+			}
+		}
+	})
+}
+
+func TestAHeartbeatThatWasHeldUpIsKnownToBeOld(t *testing.T) {
+	const oneWay, there = 35 * time.Millisecond, machine.Instant(time.Hour)
+	var c farClock
+	c.observe(1, there, machine.Instant(oneWay))
+	c.observeRoundTrip(2 * oneWay)
+	c.observeRoundTrip(5 * time.Second)
+	sent, arrived := machine.Instant(time.Second), machine.Instant(4*time.Second)
+	c.observe(1, there+sent, arrived)
+	if off := c.when(there+sent, arrived).Sub(sent); off.Abs() > arrived.Sub(0)/driftShare {
+		t.Fatalf("its sending is dated %v wrong", off)
+	}
+}

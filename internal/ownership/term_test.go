@@ -1,0 +1,36 @@
+package ownership
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestNoEpochHasTwoWriters(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		after := rapid.Uint64Max(1<<62).Draw(t, "after")
+		east, west := NextEpoch(after, pb.East), NextEpoch(after, pb.West)
+		if east%2 != 1 || west%2 != 0 || min(east, west) != after+1 || max(east, west) != after+2 {
+			t.Fatalf("after %d come %d for east and %d for west", after, east, west)
+		}
+	})
+}
+
+func TestTermsOrderAllTakeovers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		number, ruler := rapid.Uint64Range(2, 1<<30).Draw(t, "number"), regions.Draw(t, "ruler")
+		term, outranking := TermOf(number, ruler), TermOf(number+1, pb.West)
+		if ruler == pb.West {
+			outranking = TermOf(number, pb.East) // East wins a tie
+		}
+		before := FirstTerm
+		for _, next := range append(rapid.SliceOf(regions).Draw(t, "rounds"), ruler) {
+			if term <= before || term >= outranking || term.Number() != number || term.Ruler() != ruler {
+				t.Fatalf("%s's term %v comes after %v and must yield to %v", ruler.Name(), term, before, outranking)
+			}
+			before, term, ruler = term, term.NextRound(next), next
+		}
+	})
+}
