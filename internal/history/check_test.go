@@ -162,6 +162,10 @@ var violations = []struct {
 	{ruleToken, "a token is ignored", func(s *story) { s.get(pb.East, "a", "token-2.3", found("1", "etag-1.1")) }},
 	{ruleToken, "a stranded token is served", func(s *story) { s.get(pb.West, "a", "token-1.3", found("4", "etag-2.3")) }},
 	{ruleToken, "a good token is called stranded", func(s *story) { s.get(pb.West, "b", "token-1.2", refused(pb.Code_CODE_STRANDED)) }},
+	{ruleToken, "a stranded token is for ever not yet", func(s *story) {
+		s.fault(LostDisks, "west")
+		s.inBoth(func(e *ending) { e.tokens["token-1.3"] = pb.Code_CODE_NOT_CAUGHT_UP })
+	}},
 	{ruleToken, "a read's token is ignored", func(s *story) {
 		s.get(pb.West, "a", "", found("4", "etag-2.3")).Response.GetGet().Token = "seen"
 		s.get(pb.East, "a", "seen", found("1", "etag-1.1"))
@@ -181,6 +185,10 @@ var violations = []struct {
 		s.survives(put("c", "5"))
 	}},
 	{ruleCutServes, "a cut fences a region", isFencedInCut},
+	{ruleCutServes, "an ordered failover fences the survivor", func(s *story) {
+		s.inCut(s.call(pb.East, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: pb.West}}}, nil))
+		isFencedInCut(s)
+	}},
 	{ruleCutReported, "lag reads zero in a cut", func(s *story) {
 		s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}},
 			&pb.Response{Body: &pb.Response_Status{Status: &pb.StatusResponse{Link: &pb.Link{}}}}))

@@ -30,19 +30,25 @@ func (c *checker) checkCuts() {
 				}
 			}
 			c.checkCutReported(cut, calls)
-			c.checkCutServes(cut, calls)
+			if !c.orderedToStop(region, cut.Start-recoveryTime, cut.End) {
+				c.checkCutServes(cut, calls)
+			}
 		}
 	}
 }
 
-// disturbed reports whether anything but a cut was done to the cluster in that time. An order to
-// fail over counts, since it is meant to stop a region.
+// disturbed reports whether anything but a cut was done to the cluster in that time.
 func (c *checker) disturbed(start, end time.Duration) bool {
-	return slices.ContainsFunc(c.faults, func(f *Fault) bool { return f.Kind != Cut && f.overlaps(start, end) }) ||
-		slices.ContainsFunc(c.calls, func(call *Call) bool {
-			order := call.Request.GetFailover()
-			return order != nil && !order.DryRun && call.Code() != pb.Code_CODE_CONFLICT && call.End >= start && call.Start <= end
-		})
+	return slices.ContainsFunc(c.faults, func(f *Fault) bool { return f.Kind != Cut && f.overlaps(start, end) })
+}
+
+// orderedToStop reports whether an operator may have had the region taken over in that time. That is
+// meant to stop it, and excuses nothing else: the survivor serves, and both report the cut.
+func (c *checker) orderedToStop(region pb.Region, start, end time.Duration) bool {
+	return slices.ContainsFunc(c.calls, func(call *Call) bool {
+		order := call.Request.GetFailover()
+		return order.GetFrom() == region && !order.DryRun && !call.NotApplied() && call.End >= start && call.Start <= end
+	})
 }
 
 func (c *checker) checkCutReported(cut *Fault, calls []*Call) {
