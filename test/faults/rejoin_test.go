@@ -107,6 +107,7 @@ func TestADeposedRegionTakesOverOnAnOperatorsWord(t *testing.T) {
 	restartEast()
 	reconciled := r.Fault(history.FalseWord, "") // East cannot know what West did after deposing it
 	r.state(east, "fenced")
+	r.refusal(east, confirmDown(west), pb.Code_CODE_CONFLICT) // its own disks are unconfirmed
 	r.must(east, vouch("region"))
 	r.operate(east, confirmDown(west))
 	r.writesAll(east, slices.Concat(allTenants(east), allTenants(west))...)

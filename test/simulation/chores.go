@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,10 +50,14 @@ func (f *fault) destroyNode() {
 }
 
 // vouchForSurvivors is the one thing that recovery may need of an operator. A copy that restarted
-// while a voter was gone for good cannot compare logs with it.
+// while a voter was gone for good cannot compare logs with it. If none restarted, nobody helps.
 func (r *run) vouchForSurvivors() {
 	for _, region := range regions {
-		if r.destroyed[region] != nil {
+		crashed := func(p *process) bool {
+			return p != r.destroyed[region] &&
+				slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool { return f.Kind == history.Crash && f.Target == p.name })
+		}
+		if r.destroyed[region] != nil && slices.ContainsFunc(r.nodes[region], crashed) {
 			r.world.Run(3 * time.Second) // so that every node that is coming back is known to be up
 			vouch := &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}}
 			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouch)))
