@@ -91,3 +91,19 @@ demo: build
 # A cut, a region's death, its return, the ledger and the failback, in about a minute.
 drill: build
 	@BASE_PORT=$(BASE_PORT) scripts/drill
+
+	@scripts/drill
+
+.PHONY: mutants fuzz
+
+# Plants one bug at a time, and demands that a test catches each. See docs/testing.md.
+mutants:
+	go test -count=1 -timeout 0 -parallel $(PACKAGES_AT_ONCE) ./test/mutants -run TestEveryMutantIsCaught -v -plant
+
+# Runs every fuzz target in turn. Commit an input that fails: from then on it runs with the tests.
+fuzz: FUZZTIME ?= 10s
+fuzz:
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal | while IFS=: read -r file declaration; do \
+		echo "$$file: $${declaration#func }"; \
+		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
+	done

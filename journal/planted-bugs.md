@@ -1,0 +1,74 @@
+# Planted bugs
+
+A test that passes says little until it has been seen to fail. So we planted 28 bugs, one at a time.
+
+A build tag or a switch for each would have put the bugs in the source, one flag away from a customer. Instead each is
+an exact replacement of text in [a table](../test/mutants/table_test.go), handed to the compiler as an overlay. The price
+is that an edit rots when the code moves, so `make test` checks that each still applies. `make mutants` runs the named test
+without the bug and with it; a build error or a test that fails anyway does not count as a catch.
+
+| | The bug | Caught by | |
+|---|---|---|---|
+| P1 | answer before the fsync | core: `TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer` | new |
+| P1 | carry on after a failed fsync | replica: `TestAFailedSyncStopsTheNode` |  |
+| P1 | acknowledge `both` early | the simulator, in its first 20 seeds |  |
+| P1 | trim ahead of the other region | core: `TestLogsAreTrimmedOnlyBehindTheOtherRegion` |  |
+| P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
+| P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |
+| P1 | keep the key of an undone write | the simulator, in its first 20 seeds |  |
+| P1 | re-seed without salvage | core: `TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded` |  |
+| P2 | skip the lease check before the commit | core: `TestARegionWithoutALeaseAppliesNothing` | new |
+| P2 | skip the lease check after the commit | core: `TestAWriteThatOutlastsTheLeaseIsNotAcknowledged` | new |
+| P2 | take over without waiting | lease: `TestATakeoverWaitsOutWhatEitherGrantorGave` |  |
+| P2 | leave no margin for drift | lease: `TestTheMarginsCoverOnePercentOfDriftEachWay` | new |
+| P2 | count a lease from its arrival | core: `TestAGrantThatArrivesLateDoesNotLastLonger` | new |
+| P2 | let the witness grant to the accused | witness: `TestOnlyALaterAttemptReleasesAVote` |  |
+| P2 | revive a lapsed lease between two sites | lease: `TestBetweenTwoSitesAFrozenRegionComesBackFenced` |  |
+| P2 | ignore the epoch that a write asks for | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
+| P2 | judge the owner only before proposing | core: `TestWritesInFlightBehindAMoveGoToTheNewOwner` | new |
+| P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |
+| P3 | take a batch of another term | shard: `TestATakeoverClosesTheInboxToWhatWasOnItsWay` | new |
+| P3 | forget idempotency keys across the link | core: `TestACutRefusesFarWritesAndReportsLag` |  |
+| P3 | expire keys while a region is deposed | shard: `TestIdempotencyKeysAreKeptWhileARegionIsDeposed` | new |
+| P3 | serve a token that has not arrived | core: `TestAWriteIsReadInTheOtherRegionWithItsToken` |  |
+| P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
+| P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
+| P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
+| P6 | let a stale replica vote | replica: `TestRandomFaults` |  |
+| P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
+| P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |
+
+## What the tests missed
+
+We first ran each against the stories of `core` or of its own package, and then 20 simulated seeds; not against the tests
+on real processes, nor more seeds. **Nine survived**, among them both lease checks. Two more were caught by accident:
+answering before the fsync only by the test of a *failed* fsync, and counting a lease from its arrival by a story that no
+longer noticed a few commits later. The eleven tests marked new were written for these. The reasons were of three kinds.
+
+- **A second guard hid the first.** The mirror sends the inbox only the next batch, the router proposes only at the owner,
+  and each lease check covers for the other. The inner guard is the one that safety rests on, and it matters only in a race.
+  It now has a test of its own, on a shard with no mirror or with writes kept in flight on slow disks.
+- **The window is short.** Without the margin for drift two leases overlap by at most 100 ms, less the time that messages
+  take. That one is checked by arithmetic.
+- **It takes too long or too much.** No simulated run lasts the hour after which keys expire, and few restore old disks that
+  lack only what never crossed the link.
+
+## Fuzzing
+
+Arbitrary bytes seldom get past a protobuf decoder and a check of the sender's life. So `FuzzMangledMessages` takes the real
+messages of a takeover, a rejoin and a re-seed, and sends ahead of some a copy with one field dropped or changed. Its first
+seeds found that an answer with no response in it, from another node of the region, crashed the node that had asked. It is
+now treated as no answer. About 1,300 more such runs, and 25 s of each other target, found nothing else. That is a short time:
+the targets that start a cluster managed only 15 to 50 inputs a second.
+
+## Rules that had been loosened
+
+We read again every change made to a test or to the checker after it had failed. None hid a bug, but three excused more
+than their reason called for, and were narrowed. The kept seeds and 250 others pass under the narrower rules.
+
+- An ordered failover excused both regions from all of P4 in a cut. It now excuses only the region it is meant to stop, and
+  only from serving.
+- With any lost disks, a token might be answered `not_caught_up` for ever, even that of a write in the ledger. Now only that of
+  a write lost with old disks may.
+- The simulator vouched for a region's disks whenever a machine had been destroyed, which would have hidden a failure to
+  replace it unasked. Now it does so only if another node there restarted.

@@ -1,0 +1,159 @@
+package mutants
+
+var simulator = catcher{"test/simulation", "TestSeeds"}
+
+// journal/planted-bugs.md says which of these the tests at first missed.
+var mutants = []mutant{
+	// P1 Saved
+	{
+		"answer before the fsync",
+		[]edit{{"replica/sync.go", "if g.wrote <= s.durable {", "if true {"}},
+		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
+	},
+	{
+		"carry on after a failed fsync",
+		[]edit{{"replica/sync.go", `h.must(err, "syncing the log")`, ""}},
+		catcher{"internal/replica", "TestAFailedSyncStopsTheNode"},
+	},
+	{
+		"acknowledge both early",
+		[]edit{{"mirror/send.go", "case offset <= s.delivered:", "case true:"}},
+		simulator,
+	},
+	{
+		"trim ahead of the other region",
+		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, a.UndoFloor)", "oldest.OutboxEnd"}},
+		catcher{"internal/core", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
+	},
+	{
+		"merge a stranded write",
+		[]edit{
+			{"shard/rejoin.go", "c.retract(e)", ""},
+			{"shard/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tc.fileReceived(", "if false {\n\t\t\tc.fileReceived("},
+		},
+		catcher{"internal/core", "TestStrandedWritesAreFiledUndoneAndResolved"},
+	},
+	{
+		"forget to undo a delete",
+		[]edit{{"shard/commit.go", "c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])", "if len(op.Value) > 0 { c.setRecord(e.Tenant, op.Key, e.Undo.Before[i]) }"}},
+		simulator,
+	},
+	{
+		"keep the key of an undone write",
+		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, e.IdempotencyKey)", ""}},
+		simulator,
+	},
+	{
+		"re-seed without salvage",
+		[]edit{{"mirror/reseed.go", "if first > s.shard.Account().Log(origin).End {", "if true {"}},
+		catcher{"internal/core", "TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded"},
+	},
+
+	// P2 One writer
+	{
+		"skip the lease check before the commit",
+		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Number()):", "case false:"}},
+		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
+	},
+	{
+		"skip the lease check after the commit",
+		[]edit{{"router/write.go", "if result.Term != 0 && !r.Lease.Holds(result.Term.Number()) {", "if false {"}},
+		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
+	},
+	{
+		"take over without waiting",
+		[]edit{{"lease/keeper.go", " && now.Sub(k.outstanding) >= waitOut", ""}},
+		catcher{"internal/lease", "TestATakeoverWaitsOutWhatEitherGrantorGave"},
+	},
+	{
+		"leave no margin for drift",
+		[]edit{{"lease/timing.go", "waitOut = length + length/20", "waitOut = length"}},
+		catcher{"internal/lease", "TestTheMarginsCoverOnePercentOfDriftEachWay"},
+	},
+	{
+		"count a lease from its arrival",
+		[]edit{{"lease/keeper.go", "if a.GetGranted() && k.registered() {\n\t\tk.take(asked)", "if a.GetGranted() && k.registered() {\n\t\tk.take(now)"}},
+		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
+	},
+	{
+		"let the witness grant to the accused",
+		[]edit{{"witness/life.go", "!l.active() || other.voted ||", "!l.active() ||"}},
+		catcher{"internal/witness", "TestOnlyALaterAttemptReleasesAVote"},
+	},
+	{
+		"revive a lapsed lease between two sites",
+		[]edit{{"lease/keeper.go", "return now < k.share.expires", "return true"}},
+		catcher{"internal/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
+	},
+	{
+		"ignore the epoch that a write asks for",
+		[]edit{{"shard/commit.go", "if r.Epoch != 0 && r.Epoch != t.epoch {", "if false {"}},
+		catcher{"internal/core", "TestStrandedWritesAreFiledUndoneAndResolved"},
+	},
+	{
+		"judge the owner only before proposing",
+		[]edit{{"shard/commit.go", "if c.tenants.authority(r.Tenant).owner != c.here {", "if false {"}},
+		catcher{"internal/core", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
+	},
+
+	// P3 One order
+	{
+		"apply a batch twice",
+		[]edit{{"shard/inbox.go", "case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:", "case false:"}},
+		catcher{"internal/shard", "TestTheInboxTakesOnlyTheNextBatch"},
+	},
+	{
+		"take a batch of another term",
+		[]edit{{"shard/inbox.go", "case b.Term != a.Term:", "case false:"}},
+		catcher{"internal/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
+	},
+	{
+		"forget idempotency keys across the link",
+		[]edit{{"shard/commit.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepReceipt(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepReceipt("}},
+		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
+	},
+	{
+		"expire keys while a region is deposed",
+		[]edit{{"shard/retention.go", " && !a.CutOpen() && !a.CatchingUp() {", " {"}},
+		catcher{"internal/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
+	},
+	{
+		"serve a token that has not arrived",
+		[]edit{{"ownership/account.go", "return NotYet", "return Served"}},
+		catcher{"internal/core", "TestAWriteIsReadInTheOtherRegionWithItsToken"},
+	},
+	{
+		"reuse an incarnation",
+		[]edit{{"shard/takeover.go", "c.account.Incarnation = r.Nonce", "c.account.Incarnation = max(c.account.Incarnation, 1)"}},
+		catcher{"internal/core", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
+	},
+
+	// P4 Cuts
+	{
+		"drop a far write's expiry",
+		[]edit{{"mirror/farwrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
+		catcher{"internal/core", "TestAFarWriteThatIsDeliveredLateIsNotApplied"},
+	},
+	{
+		"report no lag while the log is idle",
+		[]edit{{"mirror/lag.go", "{ return max(0, now.Sub(l.counted)) }", "{ return max(0, now.Sub(l.counted)) * time.Duration(min(len(l.waiting), 1)) }"}},
+		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
+	},
+
+	// P6 Faults cost time
+	{
+		"let a stale replica vote",
+		[]edit{{"replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {", "if false {"}},
+		catcher{"internal/replica", "TestRandomFaults"},
+	},
+	{
+		"compare logs with a mere majority",
+		[]edit{{"replica/compare.go", "enough = false", ""}},
+		catcher{"internal/replica", "TestAnOldDiskWaitsForTheOnlyOtherHolder"},
+	},
+	{
+		"serve after a restart, unconfirmed",
+		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
+		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
+	},
+}
