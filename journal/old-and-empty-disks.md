@@ -35,7 +35,7 @@ a new term, and its votes tell the next leader to commit a `Restart` first.
 - Three old disks of a shard that had since moved elected a leader, which sent itself over the real one.
 - **Comparing is not enough once a loss has happened.** A disk from the forgotten history can have the
   higher term and the longer log, under indexes that have been used again. Forty random runs did not
-  show it; a test written for it did. A copy that lacks a committed `Restart` is now erased.
+  show it; we saw it by reasoning, and two tests fail without the mend. A copy that lacks a committed `Restart` is now erased.
 
 ## Can the tests fail?
 
