@@ -92,8 +92,6 @@ demo: build
 drill: build
 	@BASE_PORT=$(BASE_PORT) scripts/drill
 
-	@scripts/drill
-
 .PHONY: mutants fuzz
 
 # Plants one bug at a time, and demands that a test catches each. See docs/testing.md.
