@@ -115,6 +115,25 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 	}
 }
 
+func TestOnlyQuestionsThatWaitForNothingGoFar(t *testing.T) {
+	s, _ := start(t, answering(func(r *pb.Request) *pb.Response {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "far is %v", r.Far).Response()
+	}))
+	r := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme?far=true", nil)
+	if w := serveHTTP(s, r); !strings.Contains(w.Body.String(), "far is true") {
+		t.Errorf("without a token: %s", w.Body)
+	}
+	r.Header.Set("Homeport-After", "token")
+	if w := serveHTTP(s, r); w.Code != http.StatusBadRequest {
+		t.Errorf("with a token: %s", w.Body)
+	}
+	// The router serves a get from its own copy before it looks at the flag.
+	read := get(1, "acme")
+	if read.Far = true; validate(read) == nil {
+		t.Error("a record may be asked for from afar")
+	}
+}
+
 // FuzzHTTP checks that any request is either refused as a problem, or reaches the backend with its
 // documents exactly as they were in the body.
 func FuzzHTTP(f *testing.F) {
