@@ -2,6 +2,8 @@
 package call
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/call/callpb"
@@ -27,8 +29,13 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 	serve     func(from machine.Sender, question *Q, answer func(*A))
 	deadlines *machine.Deadlines
 	lastID    uint64
-	waiting   map[uint64]func(*A)
+	waiting   map[uint64]asker[A]
 	queues    map[machine.Peer]*queue
+}
+
+type asker[A any] struct {
+	to   machine.Peer
+	done func(*A)
 }
 
 type queue struct {
@@ -44,7 +51,7 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 	l := &Line[Q, A, PQ, PA]{
 		m: m, topic: topic, serve: serve, deadlines: machine.NewDeadlines(m),
 		lastID:  m.Random(), // so that an answer to an earlier life is not taken for one to this
-		waiting: map[uint64]func(*A){}, queues: map[machine.Peer]*queue{},
+		waiting: map[uint64]asker[A]{}, queues: map[machine.Peer]*queue{},
 	}
 	m.Handle(topic, l.receive)
 	return l
@@ -54,17 +61,26 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.Instant, done func(*A)) {
 	l.lastID++
 	id := l.lastID
-	l.waiting[id] = done
+	l.waiting[id] = asker[A]{to, done}
 	l.deadlines.At(deadline, func() { l.settle(id, nil) })
 	part := &callpb.Part{Id: id, Body: encode(PQ(question))}
 	packet := l.room(to, part)
 	packet.Questions = append(packet.Questions, part)
 }
 
+// GiveUp ends the wait for a peer's answers now, as the deadlines would later.
+func (l *Line[Q, A, PQ, PA]) GiveUp(on machine.Peer) {
+	for _, id := range slices.Sorted(maps.Keys(l.waiting)) {
+		if l.waiting[id].to == on {
+			l.settle(id, nil)
+		}
+	}
+}
+
 func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
-	if done := l.waiting[id]; done != nil {
+	if a, ok := l.waiting[id]; ok {
 		delete(l.waiting, id)
-		done(answer)
+		a.done(answer)
 	}
 }
 

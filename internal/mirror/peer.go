@@ -42,6 +42,10 @@ func (mr *Mirror) peer(address machine.Peer) *peer {
 	return mr.peers[i]
 }
 
+func (p *peer) silent() bool {
+	return !slices.ContainsFunc(p.streams, func(s *stream) bool { return s.heardWithin(searchAfter) })
+}
+
 func (p *peer) greet(h *mirrorpb.Hello) {
 	p.hellos = append(p.hellos, h)
 	p.greetings.Kick()

@@ -151,6 +151,10 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
 	}
 	twin, a := h.Account, s.shard.Account()
 	if from != s.peer || h.RaftTerm != s.twinRaftTerm {
+		// Far writes that a dead twin has yet to answer are better retried with its successor.
+		if old := s.peer; old != nil && old != from && old.silent() {
+			s.m.Soon(func() { s.mirror.far.GiveUp(old.address) })
+		}
 		s.attach(from)
 		s.agreed = false
 	}

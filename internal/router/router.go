@@ -48,6 +48,7 @@ type Router struct {
 	orders Orders
 
 	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
+	leaders   []string                      // by shard, as its copy here last knew
 	early     map[uint32][]*job             // reads that wait for an entry, by shard
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	deadlines *machine.Deadlines
@@ -59,7 +60,8 @@ type Router struct {
 func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{
 		Parts: parts, m: m, region: m.Self().Site.Region(),
-		shards: make([]atomic.Pointer[shard.Shard], shards), early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
+		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards),
+		early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
@@ -87,6 +89,14 @@ func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
 func (r *Router) Changed(s *shard.Shard) {
 	r.Mirror.Changed(s)
 	r.wake(s)
+	// What was passed to a leader that has fallen silent need not wait out its time there.
+	was := r.leaders[s.ID]
+	r.leaders[s.ID] = s.Status().Leader
+	if was != "" && !r.host.Up(was) {
+		if peer, ok := r.Directory.Resolve(was); ok {
+			r.m.Soon(func() { r.line.GiveUp(peer) })
+		}
+	}
 }
 
 func (r *Router) Closed(s *shard.Shard) {
