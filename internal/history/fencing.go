@@ -26,8 +26,10 @@ func (t *tenant) checkFencing() {
 	}
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
-			if w.fate == survived {
-				fenced(w, ack, w.sent) // its answer may be repeated under any later epoch
+			// A survivor's answer may be repeated under any later epoch. So may that of a write which
+			// survived for a while, because the takeover that stranded it was lost with its disks.
+			if w.fate == survived || t.during(LostDisks, w.sent, ack.Start) != nil {
+				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)
 			}
