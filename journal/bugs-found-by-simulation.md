@@ -34,7 +34,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 ## In the judges
 
 About as many failures were the checker's. It took a branch to be of one epoch, though a region may take over and then lose to its
-rival. It confused two deletes in one slot. It forgot that a forced replay may share its key, and that what a takeover said may be
+rival. It confused two deletes in one slot, and two branches of one epoch. It forgot that a forced replay may share its key, and that what a takeover said may be
 undone with it, or lost with its disks. Three were the simulator's: it read a copy that only lagged, called a cut silent while earlier messages were
 still arriving, and observed the end while a request was 33 s on its way.
 

@@ -138,6 +138,14 @@ func (l *line) write(seq uint64) *write {
 	return l.writes[seq-l.fork-1]
 }
 
+// leadsTo reports whether the line ends with the records that a stranded write says it found.
+func (l *line) leadsTo(w *write) bool {
+	return !slices.ContainsFunc(w.item.GetOps(), func(op *pb.StrandedOp) bool {
+		v, _ := l.at(op.Key, l.end())
+		return !bytes.Equal(v.value, op.Before)
+	})
+}
+
 // at returns a record at a position. It is not sure if an unknown write may have changed it since.
 func (l *line) at(key string, seq uint64) (v version, sure bool) {
 	if i := l.versionsUpTo(key, seq); i > 0 {

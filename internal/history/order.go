@@ -215,11 +215,16 @@ func (t *tenant) layBranches() {
 	slices.SortStableFunc(cutOff, func(a, b *write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
 	for _, w := range cutOff {
 		continued := func(sameEpoch bool) int {
-			return slices.IndexFunc(t.lines[1:], func(l *line) bool {
+			fits := func(l *line) bool {
 				tip := l.write(l.end())
 				return (tip.epoch == w.epoch) == sameEpoch && writerOf(tip.epoch) == writerOf(w.epoch) && tip.seq+1 == w.seq &&
 					(w.fate == lost && sameEpoch || tip.item.GetTerm() == w.item.GetTerm())
-			})
+			}
+			// One salvage may file two branches that a region wrote under one epoch, in two of its reigns.
+			if i := slices.IndexFunc(t.lines[1:], func(l *line) bool { return fits(l) && l.leadsTo(w) }); i >= 0 {
+				return i
+			}
+			return slices.IndexFunc(t.lines[1:], fits)
 		}
 		i := continued(true)
 		if i < 0 {
