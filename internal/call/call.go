@@ -29,11 +29,11 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 	serve     func(from machine.Sender, question *Q, answer func(*A))
 	deadlines *machine.Deadlines
 	lastID    uint64
-	waiting   map[uint64]asker[A]
+	waiting   map[uint64]pending[A]
 	queues    map[machine.Peer]*queue
 }
 
-type asker[A any] struct {
+type pending[A any] struct {
 	to   machine.Peer
 	done func(*A)
 }
@@ -51,7 +51,7 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 	l := &Line[Q, A, PQ, PA]{
 		m: m, topic: topic, serve: serve, deadlines: machine.NewDeadlines(m),
 		lastID:  m.Random(), // so that an answer to an earlier life is not taken for one to this
-		waiting: map[uint64]asker[A]{}, queues: map[machine.Peer]*queue{},
+		waiting: map[uint64]pending[A]{}, queues: map[machine.Peer]*queue{},
 	}
 	m.Handle(topic, l.receive)
 	return l
@@ -61,7 +61,7 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.Instant, done func(*A)) {
 	l.lastID++
 	id := l.lastID
-	l.waiting[id] = asker[A]{to, done}
+	l.waiting[id] = pending[A]{to, done}
 	l.deadlines.At(deadline, func() { l.settle(id, nil) })
 	part := &callpb.Part{Id: id, Body: encode(PQ(question))}
 	packet := l.room(to, part)
