@@ -3,8 +3,8 @@
 import { redraw } from './dom.js';
 import { session, signOut } from './session.js';
 
-// A little longer than a node takes to give up: on a question, and on an order.
-const patienceMs = { GET: 6_000, POST: 20_000 };
+// Longer than a node takes to give up on a question or an order. A filtered page may scan a whole list.
+const patienceMs = { question: 6_000, order: 20_000, page: 120_000 };
 
 /** A refusal as the API words it, or the lack of any answer. */
 class Problem extends Error {
@@ -14,19 +14,20 @@ class Problem extends Error {
   }
 }
 
-async function request(method, path, body, parse) {
+async function request(kind, path, body, parse = JSON.parse) {
+  const [method, outcome] = kind === 'order' ? ['POST', 'unknown'] : ['GET'];
   const { token } = session;
   let response, text;
   try {
-    const signal = AbortSignal.timeout(patienceMs[method]);
+    const signal = AbortSignal.timeout(patienceMs[kind]);
     response = await fetch(`/v1/${path}`, { method, body, signal, cache: 'no-store', headers: { Authorization: `Bearer ${token}` } });
     text = await response.text();
   } catch {
-    throw new Problem({ detail: 'this node did not answer', outcome: method === 'POST' && 'unknown' });
+    throw new Problem({ detail: 'this node did not answer', outcome });
   }
   if (response.ok) return parse(text);
   const ours = response.headers.get('Content-Type') === 'application/problem+json';
-  const problem = new Problem(ours ? JSON.parse(text) : { detail: `the answer was HTTP ${response.status}`, outcome: method === 'POST' && 'unknown' });
+  const problem = new Problem(ours ? JSON.parse(text) : { detail: `the answer was HTTP ${response.status}`, outcome });
   if (['unauthenticated', 'forbidden'].includes(problem.code) && token === session.token) signOut(problem.message);
   throw problem;
 }
@@ -37,14 +38,16 @@ export function query(parameters) {
   return given.length ? `?${new URLSearchParams(given)}` : '';
 }
 
-export const get = (path, parameters = {}, parse = JSON.parse) => request('GET', path + query(parameters), undefined, parse);
-export const post = (path, body, parse = JSON.parse) => request('POST', path, JSON.stringify(body), parse);
+export const get = (path, parameters = {}) => request('question', path + query(parameters));
+export const post = (path, body, parse) => request('order', path, JSON.stringify(body), parse);
 
-/** Fills a page of a list, from as many short ones as it takes. */
+/** Gets the next page of a list that is not empty, or else its last. */
 export async function getPage(path, parameters, parse) {
-  const page = await get(path, parameters, parse);
-  while (page.next && page.items.length === 0) Object.assign(page, await get(path, { ...parameters, cursor: page.next }, parse));
-  return page;
+  for (let { cursor } = parameters; ;) {
+    const page = await request('page', path + query({ ...parameters, cursor }), undefined, parse);
+    if (page.items.length > 0 || !page.next) return page;
+    cursor = page.next;
+  }
 }
 
 /**

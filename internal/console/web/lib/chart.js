@@ -16,8 +16,10 @@ function point(event) {
   redraw();
 }
 
-function roundUp(value) {
-  const magnitude = 10 ** Math.floor(Math.log10(value));
+/** The top of a plot: a round number of the largest of the units that fits. */
+function roundUp(value, units) {
+  const unit = units.findLast(each => each <= value) ?? 1;
+  const magnitude = unit * 10 ** Math.floor(Math.log10(value / unit));
   return [1, 2, 4, 6, 10].find(step => step * magnitude >= value) * magnitude;
 }
 
@@ -33,13 +35,13 @@ function runs(points, belongs) {
 }
 
 /** Each of the lines is {region, label, points: [[unixMs, value]]}. `least` keeps noise from filling the plot. */
-export function chart({ name, note, format, least, lines }) {
+export function chart({ name, note, format, units = [], least, lines }) {
   const now = Date.now();
   const oldest = Math.min(...lines.map(line => line.points[0]?.[0] ?? now));
   const spanMs = 1000 * ([60, 120, 300].find(seconds => now - oldest < seconds * 1200) ?? historySeconds);
   const x = at => (100 - (now - at) / spanMs * 100).toFixed(2);
   const visible = lines.flatMap(line => line.points).filter(([at, value]) => at > now - spanMs && Number.isFinite(value));
-  const top = roundUp(Math.max(least, ...visible.map(([, value]) => value)));
+  const top = roundUp(Math.max(least, ...visible.map(([, value]) => value)), units);
   const y = value => (100 - value / top * 100).toFixed(1);
   const readAt = now - (1 - (pointed ?? 1)) * spanMs;
 

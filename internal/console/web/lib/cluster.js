@@ -27,7 +27,8 @@ class Side {
   #note(status) {
     const at = Date.now();
     const earlier = this.samples.findLast(sample => sample.at <= at - trendMs) ?? this.samples[0];
-    const slowest = field => Math.max(0, ...status.traffic.map(node => node[field])) / 1000;
+    // A region with no traffic has no p99.
+    const slowest = field => Math.max(0, ...status.traffic.map(node => node[field])) / 1000 || undefined;
     this.samples.push({
       at, lag: status.link.lag_seconds, backlog: status.link.backlog_events,
       // Events a second by which the backlog shrinks, net of new writes.

@@ -63,7 +63,7 @@ function verdict(cluster, concerns) {
       h('div', h('h1', sentence), h('p', meaning)),
       section && h('a.button', { href: `#/${section}` }, ways[section])),
     rest.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
-      rest.map(([text, region]) => h('li', region ? regionName(region) : h('span.aside', 'Both'), h('span', prose(text))))),
+      rest.map(([text, region]) => h('li', h('span.aside', region ? [regionName(region), ' says'] : 'Both say'), h('span', prose(text))))),
   ];
 }
 
@@ -116,12 +116,13 @@ function charts(cluster) {
   const inEach = field => regions.map(name => line(name, title(name), name, sample => sample[field]));
   // What is on the link has the colour of the region that sends it.
   const onLink = (measuredAt, read) => regions.map(name => line(name, `${title(name)} → ${title(other(name))}`, measuredAt(name), sample => read(sample, name)));
+  const units = [60, 3600];
   const sender = name => name;
   const drain = seconds => ({ 0: 'In step', Infinity: 'Not draining' })[seconds] ?? duration(seconds);
   return [
-    { name: 'Lag', format: duration, least: 0.1, lines: onLink(other, sample => sample.lag) },
+    { name: 'Lag', format: duration, units, least: 0.1, lines: onLink(other, sample => sample.lag) },
     { name: 'Backlog', note: 'events', format: compact, least: 100, lines: onLink(sender, sample => sample.backlog) },
-    { name: 'Time to drain', format: drain, least: 10, lines: onLink(sender, (sample, name) => cluster.drainSeconds(name, sample)) },
+    { name: 'Time to drain', format: drain, units, least: 10, lines: onLink(sender, (sample, name) => cluster.drainSeconds(name, sample)) },
     { name: 'Writes', note: 'a second', format: compact, least: 10, lines: inEach('writes') },
     { name: 'Write p99', note: 'slowest node, with far writes', format: duration, least: 0.01, lines: inEach('writeP99') },
     { name: 'Read p99', note: 'slowest node, with waits for tokens', format: duration, least: 0.001, lines: inEach('readP99') },
