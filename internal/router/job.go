@@ -195,6 +195,9 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	if !j.changes() && j.source == client {
 		a.Response.Unconfirmed = a.Response.Unconfirmed || r.unconfirmed()
 	}
+	if j.changes() && j.source == nearNode {
+		a.Life, a.Clock = r.m.Self().Life, int64(r.m.Now())
+	}
 	reply := j.reply
 	j.Question, j.reply, j.fallback = nil, nil, nil // its timer keeps the job for a while
 	reply(a)
@@ -218,7 +221,15 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	now := r.m.Now()
 	deadline := j.hopDeadline(now)
 	j.PatienceMs, j.out = uint32(deadline.Sub(now).Milliseconds()), j.changes()
-	r.line.Ask(to, j.Question, deadline, func(a *routerpb.Answer) { r.passed(j, a) })
+	if j.out {
+		j.Life, j.Expiry = r.clocks[to].atLeast(deadline)
+	}
+	r.line.Ask(to, j.Question, deadline, func(a *routerpb.Answer) {
+		if a.GetLife() != 0 {
+			r.clocks[to] = nearClock{life: a.Life, reading: machine.Instant(a.Clock), at: r.m.Now()}
+		}
+		r.passed(j, a)
+	})
 }
 
 // hopDeadline returns when to give up on one node, leaving time to try another if that is safe.

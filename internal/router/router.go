@@ -51,6 +51,7 @@ type Router struct {
 	leaders   []string                      // by shard, as its copy here last knew
 	early     map[uint32][]*job             // reads that wait for an entry, by shard
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	clocks    map[machine.Peer]nearClock
 	deadlines *machine.Deadlines
 	surveying surveying
 	farView   farView
@@ -63,6 +64,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards),
 		early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
 	}
+	r.clocks = map[machine.Peer]nearClock{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
 	r.Mirror.ServeFar = r.serveFar

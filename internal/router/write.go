@@ -64,7 +64,7 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
 	unreachable := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", other.Name(), r.region.Name())
-	deadline := j.began.Add(limits.FarWriteWait)
+	deadline, timely := r.farDeadline(j)
 	switch {
 	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
 		r.admit(j, s)
@@ -72,9 +72,11 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
 		r.hesitate(j, unreachable, r.Lease.Standing().LinkUp)
+	case !timely:
+		r.decline(j, unreachable.Response())
 	default:
 		j.out = true
-		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: min(deadline, j.deadline)}, func(response *pb.Response) {
+		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: deadline}, func(response *pb.Response) {
 			if j.out = false; response == nil {
 				r.later(j, unreachable)
 			} else {
