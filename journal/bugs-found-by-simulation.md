@@ -19,6 +19,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 | 869 | A second takeover came before a stranded write was matched with its retry. It stayed open, to be replayed twice once its key expired. | Match older items again when the cut closes. |
 | 82, 216, 480 | A restarted node passed a read to a replaced leader, and showed less than before. A test on real processes found it in the same minutes. | Such a read is a quorum read. |
 | 6829 | **A far write was queued through a cut.** It expired on the link, but not on its way to its own shard's leader, where a partition held it until after the heal. We had seen this in seed 152 and blamed the simulator alone. | That hop has an expiry too, on the receiver's clock. |
+| 7159 | A ruler lost its disks, learned that it ruled, and took over again in the same term. Its lost tokens read as not yet arrived. | A re-seeded shard takes the next round of the term. |
 | 88 | A region that was not the owner refused a repeat for its stale epoch, without knowing that the owner had applied its key. | A write with a key is judged only by the owner. |
 | 117, 581 | A restart entry took its time from the command before it in the batch, so copies differed. | It has none. |
 | 113, 153 | A hello that left before a re-seed ended started it again, five times a second for 25 s. | Ask whether the inbox has the salvage's entry, which stays true. |

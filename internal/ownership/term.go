@@ -41,6 +41,9 @@ func (t Term) NextRound(ruler pb.Region) Term {
 // Number returns the directory's term, which is the one that people see.
 func (t Term) Number() uint64 { return uint64(t >> numberShift) }
 
+// Round counts the takeovers of this shard alone since the directory's.
+func (t Term) Round() uint64 { return uint64(t % eastWon / round) }
+
 // Ruler returns the region whose takeover began the term. The first has none.
 func (t Term) Ruler() pb.Region {
 	switch {
@@ -54,5 +57,5 @@ func (t Term) Ruler() pb.Region {
 }
 
 func (t Term) String() string {
-	return fmt.Sprintf("%d.%d%s", t.Number(), t%eastWon/round, t.Ruler().Name())
+	return fmt.Sprintf("%d.%d%s", t.Number(), t.Round(), t.Ruler().Name())
 }

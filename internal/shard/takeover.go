@@ -62,9 +62,16 @@ func (c *change) meet(m *shardpb.Meet) {
 
 // takeOverRegion is this shard's part of the directory's decision.
 func (c *change) takeOverRegion(t *shardpb.Takeover) {
-	if a := c.account; t.Term > a.Term && a.MayTakeOver() {
-		c.takeOver(ownership.Term(t.Term), t.Reason)
+	a, term := c.account, ownership.Term(t.Term)
+	if t.Term <= a.Term || !a.MayTakeOver() {
+		return
 	}
+	if was := ownership.Term(a.Term); was.Round() > 0 && was.Ruler() != c.here {
+		// It was re-seeded, and may have taken over in this very term before it lost its disks. The
+		// tokens of that time are known for lost only under a later one.
+		term = term.NextRound(c.here)
+	}
+	c.takeOver(term, t.Reason)
 }
 
 // takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
