@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/call/callpb"
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -63,7 +64,7 @@ func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.
 	id := l.lastID
 	l.waiting[id] = pending[A]{to, done}
 	l.deadlines.At(deadline, func() { l.settle(id, nil) })
-	part := &callpb.Part{Id: id, Body: encode(PQ(question))}
+	part := &callpb.Part{Id: id, Body: codec.Encode(PQ(question))}
 	packet := l.room(to, part)
 	packet.Questions = append(packet.Questions, part)
 }
@@ -105,7 +106,7 @@ func (l *Line[Q, A, PQ, PA]) room(to machine.Peer, part *callpb.Part) *callpb.Pa
 
 func (l *Line[Q, A, PQ, PA]) flush(to machine.Peer, q *queue) {
 	if q.packet != nil {
-		l.m.Send(to, l.topic, encode(q.packet))
+		l.m.Send(to, l.topic, codec.Encode(q.packet))
 		q.packet, q.size = nil, 0
 	}
 }
@@ -123,7 +124,7 @@ func (l *Line[Q, A, PQ, PA]) receive(from machine.Sender, body []byte) {
 	for _, part := range packet.Questions {
 		if question, id := new(Q), part.Id; l.decoded(from, PQ(question).UnmarshalVT(part.Body)) {
 			l.serve(from, question, func(answer *A) {
-				part := &callpb.Part{Id: id, Body: encode(PA(answer))}
+				part := &callpb.Part{Id: id, Body: codec.Encode(PA(answer))}
 				packet := l.room(from.Peer, part)
 				packet.Answers = append(packet.Answers, part)
 			})
@@ -136,12 +137,4 @@ func (l *Line[Q, A, PQ, PA]) decoded(from machine.Sender, err error) bool {
 		l.m.Log().Warn("dropped a message that does not decode", "from", from.Name, "topic", l.topic, "error", err)
 	}
 	return err == nil
-}
-
-func encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	b, err := m.MarshalVT()
-	if err != nil {
-		panic(err) // one of our own messages
-	}
-	return b
 }

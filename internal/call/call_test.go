@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewell.dev/homeport/internal/call/callpb"
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/sim"
 )
@@ -88,8 +89,8 @@ func TestQuestionsSharePacketsOfBoundedSize(t *testing.T) {
 }
 
 func FuzzPacket(f *testing.F) {
-	part := &callpb.Part{Id: 1, Body: encode(&note{Id: 2})}
-	f.Add(encode(&callpb.Packet{Questions: []*callpb.Part{part}, Answers: []*callpb.Part{part}}))
+	part := &callpb.Part{Id: 1, Body: codec.Encode(&note{Id: 2})}
+	f.Add(codec.Encode(&callpb.Packet{Questions: []*callpb.Part{part}, Answers: []*callpb.Part{part}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w := sim.NewWorld(1)
 		start(w, server, atOnce)

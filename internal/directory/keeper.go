@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -93,7 +94,7 @@ func (k *keeper) flush() {
 }
 
 func (k *keeper) write(saved *directorypb.Saved) error {
-	data := append([]byte(chartsFormat), encode(saved)...)
+	data := append([]byte(chartsFormat), codec.Encode(saved)...)
 	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 	path := k.fs.PathJoin(k.dir, chartsFile)
 	f, err := k.fs.Create(path+".new", vfs.WriteCategoryUnspecified)

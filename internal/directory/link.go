@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/replica"
@@ -60,7 +61,7 @@ func (st *steward) pullFar(now machine.Instant) {
 
 func (st *steward) pull(from machine.Peer) {
 	if from.Address != "" {
-		st.m.Send(from, machine.TopicAtlas, encode(&directorypb.Exchange{Pull: &st.far.edition}))
+		st.m.Send(from, machine.TopicAtlas, codec.Encode(&directorypb.Exchange{Pull: &st.far.edition}))
 	}
 }
 
@@ -73,7 +74,7 @@ func (st *steward) pushFar() {
 
 func (s *Service) offer(to machine.Peer, edition uint64) {
 	e := &directorypb.Exchange{Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.steward != nil}
-	s.m.Send(to, machine.TopicAtlas, encode(e))
+	s.m.Send(to, machine.TopicAtlas, codec.Encode(e))
 }
 
 func (s *Service) receiveFar(from machine.Sender, body []byte) {

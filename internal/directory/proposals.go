@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -29,7 +30,7 @@ func (s *Service) propose(c *directorypb.Command, done func(error)) {
 	if c.Id = s.random(); st != nil {
 		if len(st.proposals) >= maxWaiting {
 			err = ErrBusy
-		} else if s.state.group.Propose(encode(c)) == nil {
+		} else if s.state.group.Propose(codec.Encode(c)) == nil {
 			st.proposals = append(st.proposals, proposal{c.Id, done})
 			return
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/placement"
@@ -300,7 +301,7 @@ func (s *Service) seats() []string {
 
 func (s *Service) send(to machine.Peer, m *directorypb.Message) {
 	if to.Address != "" {
-		s.m.Send(to, machine.TopicDirectory, encode(m))
+		s.m.Send(to, machine.TopicDirectory, codec.Encode(m))
 	}
 }
 

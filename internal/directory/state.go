@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -192,9 +193,9 @@ type writer struct {
 	err   error
 }
 
-func (w *writer) set(key []byte, value message) {
+func (w *writer) set(key []byte, value codec.Message) {
 	if w.err == nil {
-		w.err = w.batch.Set(key, encode(value), nil)
+		w.err = w.batch.Set(key, codec.Encode(value), nil)
 	}
 }
 
@@ -202,14 +203,4 @@ func (w *writer) delete(key []byte) {
 	if w.err == nil {
 		w.err = w.batch.Delete(key, nil)
 	}
-}
-
-type message interface{ MarshalVT() ([]byte, error) }
-
-func encode(m message) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
-		panic(err) // Marshalling into a buffer of the right size cannot fail.
-	}
-	return data
 }

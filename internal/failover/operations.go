@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/failover/failoverpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -113,17 +114,13 @@ func (l *leadership) save(j *job) {
 		return
 	}
 	name, parts := recordName(j.serial), len(j.unsaved)
-	var document interface{ MarshalVT() ([]byte, error) } = j.record
+	var document codec.Message = j.record
 	if parts > 0 {
 		name, document = tenantsOf(j.serial)+strconv.Itoa(parts), j.unsaved[parts-1]
 	}
-	value, err := document.MarshalVT()
-	if err != nil {
-		l.m.Fail(fmt.Errorf("encoding %s: %w", name, err))
-	}
 	_, version := l.directory.Document(name)
 	j.saving, j.dirty = true, parts > 0
-	l.directory.Swap(name, version, value, func(err error) {
+	l.directory.Swap(name, version, codec.Encode(document), func(err error) {
 		j.saving = false
 		switch {
 		case err != nil || l.over():

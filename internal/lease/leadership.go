@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -154,12 +155,8 @@ func (l *leadership) swap() {
 	if a == nil {
 		return
 	}
-	value, err := a.charter.MarshalVT()
-	if err != nil {
-		s.m.Fail(fmt.Errorf("encoding the charter: %w", err))
-	}
 	l.swapping = true
-	s.directory.Swap(charterName, l.version, value, func(err error) {
+	s.directory.Swap(charterName, l.version, codec.Encode(a.charter), func(err error) {
 		l.swapping = false
 		if err != nil || s.leadership() != l {
 			return // the next beat starts again from whichever charter stands

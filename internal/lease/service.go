@@ -17,11 +17,11 @@
 package lease
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory"
 	"tidewell.dev/homeport/internal/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -180,15 +180,11 @@ func (s *Service) receiver(receive func(machine.Sender, *leasepb.Envelope)) func
 }
 
 func (s *Service) send(to machine.Peer, e *leasepb.Envelope) {
-	body, err := e.MarshalVT()
-	if err != nil {
-		s.m.Fail(fmt.Errorf("encoding a lease message: %w", err))
-	}
 	topic := machine.TopicGrant
 	if to.Site == s.m.Self().Site {
 		topic = machine.TopicLease
 	}
-	s.m.Send(to, topic, body)
+	s.m.Send(to, topic, codec.Encode(e))
 }
 
 func (s *Service) stamp(at machine.Instant) *leasepb.Stamp {

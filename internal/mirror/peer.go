@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/mirror/mirrorpb"
 )
@@ -97,11 +98,7 @@ func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
 	m := p.mirror.m
 	now := m.Now()
 	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.atLeast(now)), p.clock.life
-	body, err := e.MarshalVT()
-	if err != nil {
-		panic(err) // one of our own messages
-	}
-	m.Send(p.address, topic, body)
+	m.Send(p.address, topic, codec.Encode(e))
 }
 
 func (mr *Mirror) receive(from machine.Sender, body []byte) {

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
@@ -70,7 +71,7 @@ func (j *applyJob) write(b *pebble.Batch) error {
 			return err
 		}
 	}
-	if err := b.Set(j.group.id.appliedKey(), marshal(j.applied), nil); err != nil {
+	if err := b.Set(j.group.id.appliedKey(), codec.Encode(j.applied), nil); err != nil {
 		return err
 	}
 	return b.Commit(pebble.NoSync) // after a crash, the log has it

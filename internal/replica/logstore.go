@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/codec"
 )
 
 // logStore is the one append-only file, in segments, that all groups' logs are written to. It is the
@@ -77,7 +79,7 @@ func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry) location {
 }
 
 func (s *logStore) writeHead(l *raftLog) {
-	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, marshal(l.head)...) })
+	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, codec.Encode(l.head)...) })
 }
 
 func (s *logStore) writeMark(kind uint64, id GroupID) {

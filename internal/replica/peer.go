@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
@@ -112,7 +113,7 @@ func (p *peer) pulse() {
 	if p.heardAt != 0 {
 		pulse.Hears = p.life
 	}
-	h.m.Send(p.address, machine.TopicPulse, marshal(pulse))
+	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
 }
 
 func (h *Host) receivePulse(from machine.Sender, body []byte) {

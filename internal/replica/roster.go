@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
@@ -26,7 +27,7 @@ func raftIDs(nodes []string) (ids []uint64) {
 // A change of members is an entry that holds the whole new roster. It is typed as one of Raft's own,
 // so that Raft lets only one be under way and holds no election over one that is unapplied.
 func rosterChange(r *replicapb.Roster) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Context: marshal(r)}
+	return &raftpb.ConfChange{Context: codec.Encode(r)}
 }
 
 // foundingIndex is that of the first roster, which is committed as soon as it is written.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
@@ -78,7 +79,7 @@ func (g *Group) offer(o *outgoing) {
 
 func (p *peer) transfer(t *replicapb.Transfer) {
 	t.ToLife = p.life
-	p.host.m.Send(p.address, machine.TopicSnapshot, marshal(t))
+	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
 }
 
 func (g *Group) receiveReceipt(from *peer, id uint64, r *replicapb.Receipt) {

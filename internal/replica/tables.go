@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/snappy"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
@@ -33,7 +34,7 @@ type tables struct {
 
 func (h *Host) newTables(id GroupID, applied *replicapb.Applied) *tables {
 	stem := h.folder.path(fmt.Sprintf("%s/%d-%x", incomingFolder, id, h.m.Random()))
-	return &tables{store: h.store, fs: h.folder.fs, stem: stem, group: id, applied: marshal(applied)}
+	return &tables{store: h.store, fs: h.folder.fs, stem: stem, group: id, applied: codec.Encode(applied)}
 }
 
 func (t *tables) add(chunk *replicapb.Chunk) error {

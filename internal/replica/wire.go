@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
@@ -43,7 +44,7 @@ func travels(t raftpb.MessageType) bool {
 
 func appendEnvelope(b []byte, e envelope) []byte {
 	if e.report != nil {
-		return appendBytesField(appendNumbers(b, uint64(e.group), flagReport), marshal(e.report))
+		return appendBytesField(appendNumbers(b, uint64(e.group), flagReport), codec.Encode(e.report))
 	}
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole)
@@ -119,15 +120,6 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 
 func appendBytesField(b, field []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
-}
-
-// marshal encodes one of our own messages, which cannot fail.
-func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	b, err := m.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return b
 }
 
 // decoder reads fields off a buffer. After the first that is malformed it is bad, and empty.

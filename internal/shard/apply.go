@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/replica"
 	"tidewell.dev/homeport/internal/shard/shardpb"
@@ -142,7 +143,7 @@ func (c *change) finish() {
 		t.draft = nil
 	}
 	if c.restated {
-		c.set(c.start(tableState, 0), encode(c.state))
+		c.set(c.start(tableState, 0), codec.Encode(c.state))
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/packing"
 	"tidewell.dev/homeport/internal/shard/shardpb"
@@ -79,7 +80,7 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
-	undo := encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
+	undo := codec.Encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
 	c.supersedeTwins(e)
 	c.attachDictionaries(e)
 	offset = c.append(e)

@@ -3,6 +3,7 @@ package shard
 import (
 	"strings"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,7 +15,7 @@ func (c *change) append(e *shardpb.Entry) (offset uint64) {
 	if c.spanEnded() {
 		e.Incarnation, e.Term = c.account.Incarnation, c.account.Term
 	}
-	raw := encode(e)
+	raw := codec.Encode(e)
 	offset = c.extend(c.here, e, raw)
 	c.enact(c.here, offset, e)
 	if c.shard.status.Leading {

@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -25,8 +26,8 @@ func FuzzEntry(f *testing.F) {
 	write := &shardpb.Entry{Tenant: "acme", Epoch: 1, Seq: 1, IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
 	move := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{{Tenant: "acme", Owner: pb.West, Epoch: 2, WasEpoch: 1}}}
 	for _, e := range []*shardpb.Entry{write, move} {
-		f.Add(encode(e), false)
-		f.Add(encode(e), true)
+		f.Add(codec.Encode(e), false)
+		f.Add(codec.Encode(e), true)
 	}
 	f.Fuzz(func(t *testing.T, entry []byte, stranded bool) {
 		east, west := twins(t)

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -128,7 +129,7 @@ func (s *source) history(tenant string) []*pb.EpochChange {
 }
 
 func (c *change) setHistory(tenant string, history []*pb.EpochChange) {
-	c.set(c.named(tableHistory, tenant), encode(&pb.Tenant{History: history}))
+	c.set(c.named(tableHistory, tenant), codec.Encode(&pb.Tenant{History: history}))
 }
 
 func countTenants(handovers []*shardpb.Handover) (n uint64) {

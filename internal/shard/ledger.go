@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -64,12 +65,12 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		c.state.StrandedOpen++
 		name = itemName(p, e)
 		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
-		c.set(c.item(name), encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
+		c.set(c.item(name), codec.Encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
 		if e.IdempotencyKey != "" {
 			twins, key := &shardpb.Twins{}, c.twins(hashKey(e.Tenant, e.IdempotencyKey))
 			c.load(key, twins)
 			twins.Items = append(twins.Items, name)
-			c.set(key, encode(twins))
+			c.set(key, codec.Encode(twins))
 		}
 	}
 	return name
@@ -169,7 +170,7 @@ func (c *change) restate(name []byte, state pb.StrandedState, actor string, unix
 		c.state.StrandedOpen++
 	}
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, actor, unixMs
-	c.set(c.item(name), encode(item))
+	c.set(c.item(name), codec.Encode(item))
 	c.restated = true
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 )
@@ -45,7 +46,7 @@ func (c *change) undoEntry(in *ownership.Stranding, offset uint64) (size int) {
 		return 0
 	}
 	// From now on the entry carries what it overwrote, for the other region's ledger.
-	raw := encode(e)
+	raw := codec.Encode(e)
 	c.set(key, raw)
 	c.retract(e)
 	c.file(in, c.account.Position(c.here, offset), e)

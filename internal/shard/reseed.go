@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -88,7 +89,7 @@ func (c *change) keepSalvaged(e *shardpb.Entry) {
 	if head := c.account.Inbox.Head(); e.Incarnation == head.Incarnation && e.Term == head.Term {
 		e.Incarnation, e.Term = 0, 0 // it begins no span
 	}
-	c.extend(c.here.Other(), e, encode(e))
+	c.extend(c.here.Other(), e, codec.Encode(e))
 }
 
 // Snapshot is a shard at one moment, read in pieces for the other region.
@@ -209,6 +210,6 @@ func (c *change) takeover(term uint64) *takeoverRecord {
 func (c *change) recordLoss(rejoin *shardpb.Entry) {
 	if t := c.takeover(rejoin.Term); t != nil && rejoin.Loss != nil {
 		t.Loss, c.restated = &pb.LossWindow{}, true
-		c.check(t.Loss.UnmarshalVT(encode(rejoin.Loss)))
+		c.check(t.Loss.UnmarshalVT(codec.Encode(rejoin.Loss)))
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/replica"
@@ -115,7 +116,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		c = &shardpb.Command{Body: &shardpb.Command_Commit{Commit: s.pack(commit)}, Fingerprint: fingerprint(commit.Ops)}
 	}
 	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
-	if err := s.group.Propose(encode(c)); err != nil {
+	if err := s.group.Propose(codec.Encode(c)); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}

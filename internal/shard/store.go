@@ -37,13 +37,8 @@ func (s *source) get(key []byte) []byte {
 	return value
 }
 
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVTUnsafe([]byte) error
-}
-
 // load decodes a key's value into m, and reports whether there was one.
-func (s *source) load(key []byte, m message) bool {
+func (s *source) load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }) bool {
 	value := s.get(key)
 	s.check(m.UnmarshalVTUnsafe(value))
 	return value != nil
@@ -73,13 +68,4 @@ func (s *source) walkFrom(it *pebble.Iterator, start []byte, visit func(key, val
 		}
 	}
 	s.check(it.Error())
-}
-
-// encode marshals one of our own messages, which cannot fail.
-func encode(m message) []byte {
-	b, err := m.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return b
 }

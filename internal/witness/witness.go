@@ -10,9 +10,9 @@
 package witness
 
 import (
-	"fmt"
 	"sync/atomic"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -56,9 +56,6 @@ func (w *Witness) receive(from machine.Sender, body []byte) {
 	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {
 		w.m.Log().Info("registered with both directories")
 	}
-	reply, err := (&leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: answer}}).MarshalVT()
-	if err != nil {
-		w.m.Fail(fmt.Errorf("encoding an answer: %w", err))
-	}
-	w.m.Send(from.Peer, machine.TopicGrant, reply)
+	reply := &leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: answer}}
+	w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(reply))
 }

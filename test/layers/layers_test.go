@@ -21,19 +21,19 @@ var rows = [][]string{
 	{"history", "snapshot"},
 	{"local", "node"},
 	{"api", "console", "client", "process", "sim"},
-	{"auth", "certs", "clock", "codec", "memory", "pace", "core"},
+	{"auth", "certs", "clock", "memory", "pace", "core"},
 	{"router"},
 	{"failover", "mirror", "witness"},
 	{"shard"},
 	{"lease"},
 	{"directory"},
 	{"replica", "packing", "call", "admission"},
-	{"ownership", "placement", "machine", "limits"},
+	{"ownership", "placement", "machine", "codec", "limits"},
 	{"proto"},
 }
 
 // The core runs on a machine.Machine and knows no other world, so that a simulated run can be replayed.
-var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "admission", "machine"}
+var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "admission", "machine", "codec"}
 
 var (
 	bannedImports = []string{"math/rand", "math/rand/v2", "crypto/rand", "hash/maphash", "net/http", "os/exec"}
