@@ -77,12 +77,7 @@ func (s *Service) offer(to machine.Peer, edition uint64) {
 	s.m.Send(to, machine.TopicAtlas, codec.Encode(e))
 }
 
-func (s *Service) receiveFar(from machine.Sender, body []byte) {
-	e := &directorypb.Exchange{}
-	if err := e.UnmarshalVT(body); err != nil {
-		s.m.Log().Warn("unreadable message from the other region's directory", "from", from.Name, "error", err)
-		return
-	}
+func (s *Service) receiveFar(from machine.Sender, e *directorypb.Exchange) {
 	st := s.steward
 	if e.Pull != nil {
 		s.offer(from.Peer, *e.Pull)

@@ -103,8 +103,8 @@ func New(m machine.Machine, c Config) *Service {
 // Start begins to take part in the region.
 func (s *Service) Start(host *replica.Host) {
 	s.host = host
-	s.m.Handle(machine.TopicDirectory, s.receive)
-	s.m.Handle(machine.TopicAtlas, s.receiveFar)
+	machine.Receive(s.m, machine.TopicDirectory, s.receive)
+	machine.Receive(s.m, machine.TopicAtlas, s.receiveFar)
 	s.started = s.m.Now()
 	s.m.Soon(s.tick)
 	machine.Every(s.m, tick, s.tick)
@@ -229,12 +229,7 @@ func (s *Service) refreshView() bool {
 	return true
 }
 
-func (s *Service) receive(from machine.Sender, body []byte) {
-	m := &directorypb.Message{}
-	if err := m.UnmarshalVT(body); err != nil {
-		s.m.Log().Warn("unreadable directory message", "from", from.Name, "error", err)
-		return
-	}
+func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 	switch m := m.Body.(type) {
 	case *directorypb.Message_Hello:
 		if s.steward != nil {

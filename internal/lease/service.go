@@ -58,8 +58,8 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s := &Service{m: m, directory: d, config: c}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
-	m.Handle(machine.TopicLease, s.receiver(s.receiveNear))
-	m.Handle(machine.TopicGrant, s.receiver(s.receiveFar))
+	machine.Receive(m, machine.TopicLease, s.receiveNear)
+	machine.Receive(m, machine.TopicGrant, s.receiveFar)
 	machine.Every(m, beat, s.tick)
 	return s
 }
@@ -134,6 +134,7 @@ func (s *Service) askShare(peer machine.Peer) {
 }
 
 func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
 	share := &s.view.share
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_ShareAsk:
@@ -153,6 +154,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 }
 
 func (s *Service) receiveFar(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_Ping:
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}})
@@ -164,18 +166,6 @@ func (s *Service) receiveFar(from machine.Sender, e *leasepb.Envelope) {
 		if l := s.leadership(); l != nil {
 			l.receive(from, e)
 		}
-	}
-}
-
-func (s *Service) receiver(receive func(machine.Sender, *leasepb.Envelope)) func(machine.Sender, []byte) {
-	return func(from machine.Sender, body []byte) {
-		var e leasepb.Envelope
-		if err := e.UnmarshalVT(body); err != nil {
-			s.m.Log().Warn("dropped a damaged lease message", "from", from.Name, "error", err)
-			return
-		}
-		receive(from, &e)
-		s.publish()
 	}
 }
 

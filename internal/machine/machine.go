@@ -1,10 +1,10 @@
 // Package machine is all that the core of a node knows of the world: a clock, a network, and one
 // thread of control, the loop.
 //
-// The core (replica, shard, mirror, directory, lease, failover, router, witness) starts no
-// goroutine, opens no socket, reads no clock and draws no random number except through a Machine,
-// and never lets the order of a map decide anything. So the same code runs on a real machine and,
-// replayable from a seed, on a simulated one.
+// The core (package core and all that it assembles, and the witness) starts no goroutine, opens no
+// socket, reads no clock and draws no random number except through a Machine, and never lets the
+// order of a map decide anything. So the same code runs on a real machine and, replayable from a
+// seed, on a simulated one.
 package machine
 
 import (
@@ -56,6 +56,21 @@ func Every(m Machine, period time.Duration, f func()) {
 		m.After(period, run)
 	}
 	m.After(period, run)
+}
+
+// Receive is Handle for a topic whose messages are of one generated type. It drops those that do not decode.
+func Receive[T any, PT interface {
+	*T
+	UnmarshalVT([]byte) error
+}](m Machine, topic Topic, receive func(from Sender, message PT)) {
+	m.Handle(topic, func(from Sender, body []byte) {
+		message := PT(new(T))
+		if err := message.UnmarshalVT(body); err != nil {
+			m.Log().Warn("dropped a message that does not decode", "from", from.Name, "topic", topic, "error", err)
+			return
+		}
+		receive(from, message)
+	})
 }
 
 // Instant is a reading of one process's clock. It is always positive, and means nothing to another process.

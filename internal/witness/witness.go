@@ -27,19 +27,14 @@ type Witness struct {
 // New starts a witness that knows nothing. Call it on the loop.
 func New(m machine.Machine) *Witness {
 	w := &Witness{m: m, life: newLife(m.Random())}
-	m.Handle(machine.TopicGrant, w.receive)
+	machine.Receive(m, machine.TopicGrant, w.receive)
 	return w
 }
 
 // Ready reports whether the witness can grant. It is safe from any goroutine.
 func (w *Witness) Ready() bool { return w.ready.Load() }
 
-func (w *Witness) receive(from machine.Sender, body []byte) {
-	var e leasepb.Envelope
-	if err := e.UnmarshalVT(body); err != nil {
-		w.m.Log().Warn("dropped a damaged message", "from", from.Name, "error", err)
-		return
-	}
+func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()
 	if ask == nil || !region.Valid() {
 		return
