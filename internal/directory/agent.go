@@ -18,8 +18,8 @@ import (
 type agent struct {
 	*Service
 	ticket  uint64 // of the next session
-	seeking pacer
-	chasing pacer
+	seeking cooldown
+	chasing cooldown
 	// hintedAt is when a node that holds the directory last answered.
 	hintedAt machine.Instant
 
@@ -28,16 +28,16 @@ type agent struct {
 	sequence uint64
 	heard    machine.Instant // zero if the session is over
 
-	beating   pacer
+	beating   cooldown
 	holdings  *directorypb.Holdings
 	confirmed uint64 // the revision of holdings that the steward has
 	served    func() map[replica.GroupID]uint64
 	counted   map[replica.GroupID]uint64
-	counting  pacer
+	counting  cooldown
 
 	obeyed    uint64 // the edition last placed
 	placed    map[uint32][]string
-	reminding pacer
+	reminding cooldown
 }
 
 // informed reports whether a steward has spoken to this process.
@@ -53,7 +53,7 @@ func (a *agent) tick() {
 		a.seek(now)
 		return
 	}
-	if a.survey() || now >= a.beating.next {
+	if a.takeStock() || now >= a.beating.next {
 		a.report(nil)
 	}
 	if a.near.edition != 0 && findMember(a.near.chart, a.name) == nil && a.reminding.due(now, time.Minute) {
@@ -121,11 +121,8 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	}
 	missed := from.Name != a.name && (near != 0 && near != a.near.edition || far != 0 && far != a.far.edition)
 	if missed || fresh {
-		a.survey()
+		a.takeStock()
 		a.report(a.editions())
-	}
-	if fresh {
-		a.notify()
 	}
 }
 
@@ -145,8 +142,8 @@ func (a *agent) place() {
 	}
 }
 
-// survey brings the holdings up to date, and reports whether they changed.
-func (a *agent) survey() bool {
+// takeStock brings the holdings up to date, and reports whether they changed.
+func (a *agent) takeStock() bool {
 	copies := a.host.Copies()
 	var missed, checked []string
 	for _, c := range copies {

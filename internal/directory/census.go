@@ -17,8 +17,8 @@ type census struct {
 	remembered   uint64
 	rememberedAt machine.Instant
 	recalled     *chart
-	asking       pacer
-	reminding    pacer
+	asking       cooldown
+	reminding    cooldown
 }
 
 // doubting reports whether the directory has yet to confirm a placement.

@@ -20,7 +20,7 @@ type contact struct {
 	heard    machine.Instant
 	deadline machine.Instant // for its next report
 	down     bool
-	hailing  pacer
+	hailing  cooldown
 
 	ticket   uint64
 	open     bool // a barrier has passed since the ticket arrived

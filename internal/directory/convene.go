@@ -17,9 +17,9 @@ type convener struct {
 	*Service
 	placed    bool
 	answered  map[string]bool // knows of no leader, and of no later chart
-	asking    pacer
-	learning  pacer
-	reminding pacer
+	asking    cooldown
+	learning  cooldown
+	reminding cooldown
 }
 
 func (c *convener) needed() bool { return !c.placed && !c.agent.informed() && len(c.voters()) == 0 }

@@ -20,7 +20,7 @@ const (
 // link is a steward's exchange of charts with the other region. It needs no lease and no
 // confirmation, since those are found through it.
 type link struct {
-	pulling pacer
+	pulling cooldown
 	source  machine.Peer // the other steward
 	heard   machine.Instant
 	turn    int

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory/directorypb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/placement"
@@ -56,11 +55,10 @@ type Service struct {
 	firstSeats []string
 	host       *replica.Host
 	started    machine.Instant
-	watchers   []func()
 
 	near, far feed
 	view      atomic.Pointer[view]
-	keeper    keeper
+	saved     chartFile
 	agent     agent
 	convener  convener
 	state     *state // nil without a copy
@@ -89,11 +87,11 @@ func New(m machine.Machine, c Config) *Service {
 	slices.SortFunc(s.founders.Members, byName)
 	slices.SortFunc(s.firstSeats, placement.Compare)
 	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
-	s.keeper = keeper{m: m, fs: c.FS, dir: c.Dir}
+	s.saved = chartFile{m: m, fs: c.FS, path: c.FS.PathJoin(c.Dir, chartsFile)}
 	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
 	s.convener = convener{Service: s, answered: map[string]bool{}}
 	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
-	saved := s.keeper.load()
+	saved := s.saved.load()
 	s.near.publish(amended(&chart{}, saved.Near), s.random())
 	s.far.publish(amended(&chart{}, saved.Far), s.random())
 	s.refreshView()
@@ -172,16 +170,6 @@ func (s *Service) Restart() replica.Restart {
 // SetLoad names the source of how many requests each copy on this node has served so far.
 func (s *Service) SetLoad(served func() map[replica.GroupID]uint64) { s.agent.served = served }
 
-// Watch has f run whenever this node's copy has applied entries or changed its status, and whenever
-// an atlas or the leader has changed.
-func (s *Service) Watch(f func()) { s.watchers = append(s.watchers, f) }
-
-func (s *Service) notify() {
-	for _, f := range s.watchers {
-		f()
-	}
-}
-
 // changed starts and stops the steward. One steward lasts for one Raft term at most.
 func (s *Service) changed(status replica.Status) {
 	old := s.steward
@@ -194,14 +182,12 @@ func (s *Service) changed(status replica.Status) {
 		s.steward = newSteward(s)
 		s.m.Soon(s.steward.tick)
 	}
-	s.notify()
 }
 
 // chartsChanged passes what the feeds now hold to the rest of the node.
 func (s *Service) chartsChanged() {
 	if s.refreshView() {
-		s.keeper.keep(s.near.chart, s.far.chart)
-		s.notify()
+		s.saved.keep(s.near.chart, s.far.chart)
 	}
 }
 
@@ -229,51 +215,6 @@ func (s *Service) refreshView() bool {
 	return true
 }
 
-func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
-	switch m := m.Body.(type) {
-	case *directorypb.Message_Hello:
-		if s.steward != nil {
-			s.steward.hello(from, m.Hello)
-			return
-		}
-		s.convener.overhear(from, m.Hello.Version)
-		s.hint(from.Peer)
-	case *directorypb.Message_Report:
-		if s.steward == nil || !s.steward.report(from, m.Report) {
-			s.hint(from.Peer)
-		}
-	case *directorypb.Message_Hint:
-		s.agent.hinted(from, m.Hint)
-	case *directorypb.Message_Update:
-		s.agent.update(from, m.Update)
-	case *directorypb.Message_Ask:
-		s.convener.tell(from, m.Ask)
-	case *directorypb.Message_Tell:
-		if s.steward != nil {
-			s.steward.recall(m.Tell.Chart)
-			return
-		}
-		s.convener.told(from, m.Tell)
-	}
-}
-
-func (s *Service) hint(to machine.Peer) {
-	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
-}
-
-func (s *Service) ask(to machine.Peer, forChart bool) {
-	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Chart: forChart}}})
-}
-
-// liveLeader returns the leader's address if there is fresh evidence of one.
-func (s *Service) liveLeader() string {
-	leader, _ := s.Leader()
-	if s.steward == nil && (leader == s.m.Self().Peer || s.status.Leader == "" && !s.agent.connected()) {
-		return ""
-	}
-	return leader.Address
-}
-
 // known returns the members of the last chart, or else the founders.
 func (s *Service) known() []*member {
 	if len(s.near.chart.Members) > 0 {
@@ -292,12 +233,6 @@ func (s *Service) seats() []string {
 		return g.Nodes
 	}
 	return s.firstSeats
-}
-
-func (s *Service) send(to machine.Peer, m *directorypb.Message) {
-	if to.Address != "" {
-		s.m.Send(to, machine.TopicDirectory, codec.Encode(m))
-	}
 }
 
 func (s *Service) peer(address string) machine.Peer {

@@ -177,7 +177,6 @@ func (s *state) Applied() {
 	if st := s.service.steward; st != nil {
 		st.applied(outcomes)
 	}
-	s.service.notify()
 }
 
 func (s *state) Changed(status replica.Status) { s.service.changed(status) }

@@ -16,8 +16,8 @@ type steward struct {
 	called   machine.Instant // when the roll last was
 	greeted  []*contact      // await the next barrier
 	barring  bool            // a barrier is under way
-	hailing  pacer
-	warning  pacer
+	hailing  cooldown
+	warning  cooldown
 
 	proposals  []proposal
 	amendments []amendment
@@ -26,9 +26,9 @@ type steward struct {
 	sightings  map[uint32]sighting // nil when out of date
 	stale      bool                // the published chart may be out of date
 	published  bool                // the near feed is this steward's, not what the node had before
-	publishing pacer
+	publishing cooldown
 	unplanned  bool // something has changed since the last plan
-	planning   pacer
+	planning   cooldown
 
 	census census
 	goal   goal

@@ -33,11 +33,11 @@ func publishGap(members int) time.Duration {
 	return max(20*time.Millisecond, time.Duration(members)*500*time.Microsecond)
 }
 
-// pacer lets something happen once in a while. The zero value lets it happen now.
-type pacer struct{ next machine.Instant }
+// cooldown lets something happen once in a while. The zero value lets it happen now.
+type cooldown struct{ next machine.Instant }
 
 // due reports whether it is time, and if so lets gap pass before it is time again.
-func (p *pacer) due(now machine.Instant, gap time.Duration) bool {
+func (p *cooldown) due(now machine.Instant, gap time.Duration) bool {
 	if now < p.next {
 		return false
 	}

@@ -17,7 +17,7 @@ const (
 
 // scale remembers the weights that the last load windows suggested.
 type scale struct {
-	reading pacer
+	reading cooldown
 	windows [][]uint32 // each by shard
 }
 

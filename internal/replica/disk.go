@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/replica/durable"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
@@ -25,7 +26,7 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 		return nil, err
 	}
 	for _, name := range []string{storeFolder, logFolder, incomingFolder} {
-		if err := makeFolder(f.fs, f.path(name)); err != nil {
+		if err := durable.MakeFolder(f.fs, f.path(name)); err != nil {
 			return nil, err
 		}
 	}

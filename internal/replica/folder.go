@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/replica/durable"
 )
 
 // diskFormat is the version of everything in the data folder.
@@ -51,7 +52,7 @@ type folder struct {
 
 func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
 	f := &folder{fs: fs, dir: dir}
-	if err := makeFolder(fs, dir); err != nil {
+	if err := durable.MakeFolder(fs, dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
 	}
 	var err error
@@ -65,7 +66,7 @@ func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
 }
 
 func (f *folder) claim(self identity) error {
-	text, err := readFile(f.fs, f.path(identityFile))
+	text, err := durable.ReadFile(f.fs, f.path(identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.writeIdentity(self)
 	}
@@ -86,18 +87,11 @@ func (f *folder) claim(self identity) error {
 }
 
 func (f *folder) writeIdentity(self identity) error {
-	draft := f.path(identityFile + ".new")
-	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	text, err := json.Marshal(self)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(self), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(draft, f.path(identityFile)); err != nil {
-		return err
-	}
-	return syncFolder(f.fs, f.dir)
+	return durable.WriteFile(f.fs, f.path(identityFile), append(text, '\n'))
 }
 
 // setAside makes the node an empty one. What it held is kept until the room is needed.
@@ -108,41 +102,9 @@ func (f *folder) setAside() error {
 	if err := f.fs.Rename(f.path(copiesFolder), f.path(damagedFolder)); err != nil {
 		return err
 	}
-	return syncFolder(f.fs, f.dir)
+	return durable.SyncFolder(f.fs, f.dir)
 }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
 func (f *folder) close() error { return f.lock.Close() }
-
-// makeFolder creates a folder and its parents so that they survive a power loss.
-func makeFolder(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err == nil || parent == dir {
-		return nil
-	}
-	if err := makeFolder(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncFolder(fs, parent)
-}
-
-func syncFolder(fs vfs.FS, dir string) error {
-	file, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
-}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/replica/durable"
 )
 
 // logStore is the one append-only file, in segments, that all groups' logs are written to. It is the
@@ -188,14 +189,14 @@ func (s *logStore) create(number uint32) (file vfs.File, length int64, err error
 	} else {
 		file, err = s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
 	}
-	return file, length, errors.Join(err, syncFolder(s.fs, s.dir))
+	return file, length, errors.Join(err, durable.SyncFolder(s.fs, s.dir))
 }
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
 func (s *logStore) keepAsSpares(retired []*segment) error {
 	for s.spares = append(s.spares, retired...); len(s.spares) > spareSegments; s.spares = s.spares[1:] {
 		oldest := s.spares[0]
-		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), syncFolder(s.fs, s.dir)); err != nil {
+		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/replica/durable"
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
@@ -45,7 +46,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, logger *slog.Logge
 		logger.Error("the log is damaged; other nodes will supply the rest of it", "near", s.path(numbers[max(len(s.segments)-1, 0)]))
 	}
 	for _, number := range slices.Backward(numbers[len(s.segments):]) {
-		if err := errors.Join(fs.Remove(s.path(number)), syncFolder(fs, dir)); err != nil {
+		if err := errors.Join(fs.Remove(s.path(number)), durable.SyncFolder(fs, dir)); err != nil {
 			return nil, nil, errors.Join(err, s.close())
 		}
 	}

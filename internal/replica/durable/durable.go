@@ -1,0 +1,60 @@
+// Package durable makes folders and small files that survive a power loss, on a real or a simulated disk.
+package durable
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MakeFolder creates a folder and its parents so that they survive a power loss.
+func MakeFolder(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := MakeFolder(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncFolder(fs, parent)
+}
+
+// SyncFolder makes the names in a folder durable.
+func SyncFolder(fs vfs.FS, dir string) error {
+	file, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// ReadFile returns all that a file holds.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+// WriteFile replaces a file in one step: after a crash it holds what it did before, or all of data.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
+	draft := path + ".new"
+	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(draft, path); err != nil {
+		return err
+	}
+	return SyncFolder(fs, fs.PathDir(path))
+}
