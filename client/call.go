@@ -188,7 +188,7 @@ func (k *call) answered(response *pb.Response) {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
 		k.done(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed})
-	case passing(refusal.Code):
+	case refusal.Code.Passing():
 		k.refused(refusal)
 	default:
 		result := k.failure(refusal)

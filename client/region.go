@@ -97,7 +97,7 @@ func (r *region) whyUnreachable() *pb.Error {
 	for _, n := range r.routes.Load().nodes {
 		if broke := n.broke.Load(); broke != nil {
 			why = broke
-			if !passing(broke.Code) {
+			if !broke.Code.Passing() {
 				break
 			}
 		}

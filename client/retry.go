@@ -35,20 +35,10 @@ func traitsOf(r *pb.Request) traits {
 	return t
 }
 
-// passing reports whether a refusal may go away by itself.
-func passing(code pb.Code) bool {
-	switch code {
-	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_FENCED,
-		pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_NOT_CAUGHT_UP:
-		return true
-	}
-	return false
-}
-
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
-	if k.once || !passing(refusal.Code) || k.unknown && !k.traits.repeatable || k.over() {
+	if k.once || !refusal.Code.Passing() || k.unknown && !k.traits.repeatable || k.over() {
 		k.fail(refusal)
 		return
 	}

@@ -59,7 +59,7 @@ func (r *run) awaitVisible(ctx context.Context, w freshWrite) bool {
 		case result.Err == nil || result.Err.Code == pb.Code_CODE_NOT_FOUND:
 			rd.checkGet(result)
 			return true
-		case !passing(result.Err.Code) || !sleep(ctx, 10*time.Millisecond):
+		case !result.Err.Code.Passing() || !sleep(ctx, 10*time.Millisecond):
 			return false
 		}
 	}

@@ -34,7 +34,7 @@ func (o *operation) send(request *pb.Request, hopeless bool, done func(client.Re
 
 // moveOn turns to the other region if the operation failed because its own is down.
 func (o *operation) moveOn(refusal *pb.Error) bool {
-	if o.moved || !passing(refusal.Code) || o.run.avoidDown(o.region) == o.region {
+	if o.moved || !refusal.Code.Passing() || o.run.avoidDown(o.region) == o.region {
 		return false
 	}
 	o.region, o.moved = o.region.Other(), true

@@ -37,7 +37,7 @@ func (r *run) order(ctx context.Context, e workload.Event, index int) {
 			err = r.move(ctx, &outcome)
 		}
 		refusal, refused := errors.AsType[*pb.Error](err)
-		if !refused || !passing(refusal.Code) && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !sleep(ctx, time.Second) {
+		if !refused || !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !sleep(ctx, time.Second) {
 			break
 		}
 	}

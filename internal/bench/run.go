@@ -204,20 +204,10 @@ func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request)
 		if result.Err == nil {
 			return result.Response, nil
 		}
-		if !passing(result.Err.Code) || time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
+		if !result.Err.Code.Passing() || time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
 			return nil, result.Err
 		}
 	}
-}
-
-// passing reports whether a refusal says only that the time was wrong.
-func passing(code pb.Code) bool {
-	switch code {
-	case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OVERLOADED, pb.Code_CODE_FENCED,
-		pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_NOT_CAUGHT_UP:
-		return true
-	}
-	return false
 }
 
 // note changes the verdict.

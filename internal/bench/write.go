@@ -169,10 +169,10 @@ func (s *sending) answered(result client.Result) {
 	}
 	if s.timed {
 		s.refuse(series, refusal)
-	} else if !passing(refusal.Code) && refusal.Code != pb.Code_CODE_DISK_FULL {
+	} else if !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_DISK_FULL {
 		s.run.wrong(s.tenant, "a repeat of write %d was refused: %v", w.Serial, refusal)
 	}
-	if s.timed = false; s.inDoubt && (passing(refusal.Code) || refusal.Code == pb.Code_CODE_DISK_FULL) {
+	if s.timed = false; s.inDoubt && (refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL) {
 		s.settleLater()
 	} else {
 		s.end(func() {})

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -57,7 +56,7 @@ func (s *state) listAudit(r *pb.ListAuditRequest) (*pb.ListAuditResponse, error)
 	if err != nil {
 		return nil, err
 	}
-	page, limit := &pb.ListAuditResponse{}, min(int(cmp.Or(r.Limit, limits.DefaultPageItems)), limits.PageItems)
+	page, limit := &pb.ListAuditResponse{}, limits.Page(r.Limit)
 	for it.Last(); it.Valid() && err == nil; it.Prev() {
 		if len(page.Items) == limit {
 			page.Next = strconv.FormatUint(before, 10)

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/directory/directorypb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
-
-// maxNodes bounds a region's members, and the other nodes that the steward keeps track of.
-const maxNodes = 4096
 
 // contact is the steward's end of a node's session.
 type contact struct {
@@ -111,7 +109,7 @@ func (st *steward) hailRemovedFounders(roll []*member) {
 }
 
 func (st *steward) hello(from machine.Sender, h *directorypb.Hello) {
-	if st.contacts[from.Name] == nil && len(st.contacts) >= 2*maxNodes {
+	if st.contacts[from.Name] == nil && len(st.contacts) >= 2*limits.Nodes {
 		return
 	}
 	c := st.contact(from.Name, from.Address)

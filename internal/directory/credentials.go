@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -15,9 +16,6 @@ import (
 // revoking a name adds an entry with no secret, which bars every secret of that name, even one that
 // the other region put meanwhile. Merging is then a union, in any order.
 type credential = pb.Credential
-
-// maxCredentials bounds the entries that a put may bring the list to. Revoking is never refused.
-const maxCredentials = 100_000
 
 // precedence orders two entries for one name and secret. The greater prevails.
 func precedence(a, b *credential) int {
@@ -85,8 +83,8 @@ func (st *steward) putCredential(c *credential) (*chart, error) {
 	if c.GetName() == "" || strings.Contains(c.Name, "\x00") || len(c.SecretHash) != sha256.Size {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a credential needs a name and the SHA-256 of its secret")
 	}
-	if len(list) >= maxCredentials {
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", maxCredentials)
+	if len(list) >= limits.Credentials {
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", limits.Credentials)
 	}
 	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
 	change := &chart{Credentials: []*credential{put}}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/directory/directorypb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/placement"
 	"tidewell.dev/homeport/internal/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -98,8 +99,8 @@ func (st *steward) add(r *pb.ChangeNodeRequest, m *member) (*chart, error) {
 	if at := slices.IndexFunc(members, func(o *member) bool { return o.Peer == address && o.Name != r.Name }); at >= 0 {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is the address of %s: remove that node first", address, members[at].Name)
 	}
-	if m == nil && (r.Name == "" || len(members) >= maxNodes) {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a node needs a name, and a region has at most %d", maxNodes)
+	if m == nil && (r.Name == "" || len(members) >= limits.Nodes) {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a node needs a name, and a region has at most %d", limits.Nodes)
 	}
 	added := &member{Name: r.Name, Away: true}
 	if c != nil {

@@ -82,8 +82,8 @@ func (l *leadership) refusal(to pb.Region) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s cannot be reached; wait for the link to heal", there)
 	case !l.lease.Holds(standing.Term):
 		return pb.Errorf(pb.Code_CODE_FENCED, "%s has no lease; its status says why", here)
-	case len(l.jobs)+l.admitting >= mostRunning:
-		return pb.Errorf(pb.Code_CODE_OVERLOADED, "%d operations are under way; wait for one to end", mostRunning)
+	case len(l.jobs)+l.admitting >= limits.RunningOperations:
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "%d operations are under way; wait for one to end", limits.RunningOperations)
 	default:
 		return nil
 	}

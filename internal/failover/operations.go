@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/failover/failoverpb"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -28,9 +29,6 @@ const (
 	recordPrefix  = "operation/"
 	tenantsPrefix = "operation-tenants/"
 
-	// mostRunning bounds the moves and failbacks under way, and mostKept the operations remembered.
-	mostRunning = 64
-	mostKept    = 1000
 	// namesPerDocument keeps a document of the longest names near a quarter of a megabyte.
 	namesPerDocument = 1000
 )
@@ -143,7 +141,7 @@ func (l *leadership) sweep() {
 		return
 	}
 	records := l.directory.Documents(recordPrefix)
-	for _, name := range slices.Concat(l.directory.Documents(tenantsPrefix), records[:max(len(records)-mostKept, 0)]) {
+	for _, name := range slices.Concat(l.directory.Documents(tenantsPrefix), records[:max(len(records)-limits.KeptOperations, 0)]) {
 		inUse := func(j *job) bool { return name == recordName(j.serial) || strings.HasPrefix(name, tenantsOf(j.serial)) }
 		if slices.ContainsFunc(l.jobs, inUse) {
 			continue
@@ -164,7 +162,7 @@ func (l *leadership) getOperation(id string) *pb.Response {
 		}
 	}
 	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "%s has no operation %q; a region knows only the last %d that it accepted itself",
-		l.region.Name(), id, mostKept).Response()
+		l.region.Name(), id, limits.KeptOperations).Response()
 }
 
 // listOperations returns the newest first.

@@ -1,7 +1,10 @@
 // Package limits holds every bound on what a client or a peer may ask of a node.
 package limits
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // What one request may hold.
 const (
@@ -20,6 +23,17 @@ const (
 	PageItems        = 1000
 	DefaultPageItems = 100
 	PageBytes        = 4 << 20
+)
+
+// Page returns how many items a request with this limit may be given.
+func Page(limit uint32) int { return int(min(cmp.Or(limit, DefaultPageItems), PageItems)) }
+
+// What a region's directory may hold.
+const (
+	Nodes             = 4096
+	Credentials       = 100_000 // that were ever put; revoking is never refused
+	RunningOperations = 64      // moves and failbacks
+	KeptOperations    = 1000
 )
 
 // Shards is the most shards that a cluster may be created with.

@@ -114,7 +114,7 @@ func (p *paging[T]) start(cursor string, limit uint32) {
 	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= len(p.router.shards) {
 		p.reply(shard.BadCursor().Response())
 	} else {
-		p.fill(uint32(id), inner, shard.PageItems(limit))
+		p.fill(uint32(id), inner, limits.Page(limit))
 	}
 }
 

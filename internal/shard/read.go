@@ -242,15 +242,7 @@ func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 // page is the room left in a page.
 type page struct{ items, bytes int }
 
-// PageItems returns how many items a request with this limit may be given.
-func PageItems(limit uint32) int {
-	if limit == 0 {
-		return limits.DefaultPageItems
-	}
-	return int(min(limit, limits.PageItems))
-}
-
-func newPage(limit uint32) page { return page{PageItems(limit), limits.PageBytes} }
+func newPage(limit uint32) page { return page{limits.Page(limit), limits.PageBytes} }
 
 // take makes room for an item, if there is any left.
 func (p *page) take(size int) bool {

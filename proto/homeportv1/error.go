@@ -30,3 +30,13 @@ func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
 	return ok && other.GetCode() == e.GetCode()
 }
+
+// Passing reports whether a refusal may not last, so that the same request is worth sending again.
+func (c Code) Passing() bool {
+	switch c {
+	case Code_CODE_UNAVAILABLE, Code_CODE_OVERLOADED, Code_CODE_FENCED,
+		Code_CODE_OWNER_UNREACHABLE, Code_CODE_NOT_CAUGHT_UP:
+		return true
+	}
+	return false
+}
