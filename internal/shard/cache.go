@@ -28,8 +28,8 @@ type Cache struct {
 	copies  atomic.Uint32
 }
 
-// realm keeps apart what was cached for different copies, and in different eras of one. To change
-// realm is to forget everything.
+// realm keeps apart what was cached for different copies, and for one copy before and after an interruption
+// (view.go). To change realm is to forget everything.
 type realm uint64
 
 // stripe is a ring of items, in which the newest overwrites the oldest, and an index into it.

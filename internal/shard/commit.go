@@ -81,7 +81,7 @@ func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	undo := codec.Encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
-	c.supersedeTwins(e)
+	c.supersedeNamesakes(e)
 	c.attachDictionaries(e)
 	offset = c.append(e)
 	c.set(c.undo(offset), undo)

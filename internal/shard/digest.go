@@ -78,7 +78,7 @@ func (r *reading) scanTenants() map[string]*tenantDigest {
 					tenants[string(name)] = &tenantDigest{row: absent}
 				}
 				add(tenants[string(name)], r.rest(key), value)
-				return r.shard.ahead.Load().era == r.view.era
+				return r.shard.ahead.Load().interruptions == r.view.interruptions
 			})
 		}
 		visit(tableTenants, func(t *tenantDigest, _, value []byte) { t.row = parseRow(value) })

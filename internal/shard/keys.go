@@ -23,7 +23,7 @@ const (
 	tableState        table = 's' // State
 	tableTenants      table = 't' // tenant: row
 	tableUndo         table = 'u' // offset in the outbox: Undo
-	tableTwins        table = 'w' // hash of tenant and idempotency key: Twins
+	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
 	tableLedger       table = 'x' // itemName: Item
 )
 
@@ -61,8 +61,8 @@ func (k keys) receipt(generation uint32, h keyHash) []byte {
 	return append(binary.BigEndian.AppendUint32(k.start(tableReceipts, 4+len(h)), generation), h[:]...)
 }
 
-func (k keys) twins(h keyHash) []byte  { return append(k.start(tableTwins, len(h)), h[:]...) }
-func (k keys) item(name []byte) []byte { return append(k.start(tableLedger, len(name)), name...) }
+func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
+func (k keys) item(name []byte) []byte    { return append(k.start(tableLedger, len(name)), name...) }
 
 // keyHash stands for a tenant's idempotency key. It is cryptographic because tenants choose the keys.
 type keyHash [12]byte

@@ -67,10 +67,10 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
 		c.set(c.item(name), codec.Encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
 		if e.IdempotencyKey != "" {
-			twins, key := &shardpb.Twins{}, c.twins(hashKey(e.Tenant, e.IdempotencyKey))
-			c.load(key, twins)
-			twins.Items = append(twins.Items, name)
-			c.set(key, codec.Encode(twins))
+			namesakes, key := &shardpb.Namesakes{}, c.namesakes(hashKey(e.Tenant, e.IdempotencyKey))
+			c.load(key, namesakes)
+			namesakes.Items = append(namesakes.Items, name)
+			c.set(key, codec.Encode(namesakes))
 		}
 	}
 	return name
@@ -141,14 +141,14 @@ func (c *change) settle(f *filing) {
 	}
 }
 
-// supersedeTwins makes a write close the open items that it is a retry of.
-func (c *change) supersedeTwins(e *shardpb.Entry) {
+// supersedeNamesakes makes a write close the open items that it is a retry of.
+func (c *change) supersedeNamesakes(e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
 		return
 	}
-	var twins shardpb.Twins
-	c.load(c.twins(hashKey(e.Tenant, e.IdempotencyKey)), &twins)
-	for _, name := range twins.Items {
+	var namesakes shardpb.Namesakes
+	c.load(c.namesakes(hashKey(e.Tenant, e.IdempotencyKey)), &namesakes)
+	for _, name := range namesakes.Items {
 		var item shardpb.Item
 		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
 		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {

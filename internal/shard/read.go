@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -56,8 +55,8 @@ func (s *Shard) Read(request *pb.Request) (response *pb.Response, answer Answer)
 			response = r.serve(request)
 			answer = r.answer
 		}
-		if now := s.ahead.Load(); response == nil || now.era != r.view.era {
-			response, answer = Unreadable(now.Account).Response(), Unfit
+		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
+			response, answer = unreadable(now.Account).Response(), Unfit
 		}
 	})
 	if !ok {
@@ -66,8 +65,8 @@ func (s *Shard) Read(request *pb.Request) (response *pb.Response, answer Answer)
 	return response, answer
 }
 
-// Unreadable says why a shard shows nothing.
-func Unreadable(a *ownership.Account) *pb.Error {
+// unreadable says why a shard shows nothing.
+func unreadable(a *ownership.Account) *pb.Error {
 	if a.Readable() {
 		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the shard changed during the read; try again")
 	}
@@ -237,18 +236,4 @@ func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 	t := reached.describe(q.Tenant)
 	t.History = r.history(q.Tenant)
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
-}
-
-// page is the room left in a page.
-type page struct{ items, bytes int }
-
-func newPage(limit uint32) page { return page{limits.Page(limit), limits.PageBytes} }
-
-// take makes room for an item, if there is any left.
-func (p *page) take(size int) bool {
-	if p.items <= 0 || p.bytes <= 0 {
-		return false
-	}
-	p.items, p.bytes = p.items-1, p.bytes-size
-	return true
 }

@@ -27,7 +27,7 @@ func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 	ok := s.look(func(r *reading) {
 		by, last := r.view.Outbox.StrandedBy(first)
 		entries := r.entries(s.region, first, last, size, size)
-		if len(entries) > 0 && r.view.readable() && s.ahead.Load().era == r.view.era {
+		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
 			batch = NewBatch(r.view.Account, first, entries)
 			batch.StrandedBy = uint64(by)
 		}

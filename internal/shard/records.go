@@ -6,9 +6,9 @@ import "slices"
 // then takes its records out of the cache, and only then reaches the store. A reader puts a record in
 // only if its tenant's row has not moved since before it read, and checks that under the cache's lock:
 // so either the change sees what the reader put, or the reader sees the change. Whatever replaces
-// records in any other way changes the era.
+// records in any other way counts as an interruption, which changes the realm.
 
-func (s *Shard) realm(v *view) realm { return realm(uint64(s.copy)<<32 + v.era) }
+func (s *Shard) realm(v *view) realm { return realm(uint64(s.copy)<<32 + v.interruptions) }
 
 // storedRecord returns a record that is no older than the row shown, or nil.
 func (r *reading) storedRecord(key []byte, t *tenant, shown *row) []byte {

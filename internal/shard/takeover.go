@@ -10,8 +10,8 @@ import (
 
 type takeoverRecord = shardpb.TakeoverRecord
 
-// ReasonReseed is the reason of a takeover of one shard that found it had lost data.
-const ReasonReseed = "reseed"
+// reasonReseed is the reason of a takeover of one shard that found it had lost data.
+const reasonReseed = "reseed"
 
 // restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
 func (c *change) restart(r replica.Restart) {
@@ -55,7 +55,7 @@ func (c *change) meet(m *shardpb.Meet) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
 	case ownership.TakeOver:
-		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), ReasonReseed)
+		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed)
 	}
 	c.restated = true
 }

@@ -8,9 +8,9 @@ type view struct {
 	ready, leading bool
 	takeovers      []*takeoverRecord
 	strandedOpen   uint64
-	// era changes whenever the records stop being fit to show. A read counts only if it began and
-	// ended in one era, so nobody sees a tenant half undone or half replaced.
-	era uint64
+	// interruptions rises whenever the records stop being fit to show. A read counts only if there
+	// was none while it ran, so nobody sees a tenant half undone or half replaced.
+	interruptions uint64
 }
 
 func (v *view) readable() bool { return v.ready && v.Readable() }
@@ -34,7 +34,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		}
 	}
 	if interrupted || !v.readable() {
-		v.era++
+		v.interruptions++
 	}
 	s.ahead.Store(&v)
 	return &v

@@ -1620,28 +1620,28 @@ func (x *Item) GetResolvedUnixMs() int64 {
 	return 0
 }
 
-// Twins lists the ledger's items that carry one idempotency key.
-type Twins struct {
+// Namesakes lists the ledger's items that carry one idempotency key.
+type Namesakes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         [][]byte               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Twins) Reset() {
-	*x = Twins{}
+func (x *Namesakes) Reset() {
+	*x = Namesakes{}
 	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Twins) String() string {
+func (x *Namesakes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Twins) ProtoMessage() {}
+func (*Namesakes) ProtoMessage() {}
 
-func (x *Twins) ProtoReflect() protoreflect.Message {
+func (x *Namesakes) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1653,12 +1653,12 @@ func (x *Twins) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Twins.ProtoReflect.Descriptor instead.
-func (*Twins) Descriptor() ([]byte, []int) {
+// Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
+func (*Namesakes) Descriptor() ([]byte, []int) {
 	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Twins) GetItems() [][]byte {
+func (x *Namesakes) GetItems() [][]byte {
 	if x != nil {
 		return x.Items
 	}
@@ -2191,8 +2191,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x1f\n" +
 	"\vresolved_by\x18\x06 \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
-	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"\x1d\n" +
-	"\x05Twins\x12\x14\n" +
+	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
+	"\tNamesakes\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\"\xc3\x05\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
@@ -2282,7 +2282,7 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Handover)(nil),                  // 15: homeport.shard.Handover
 	(*Resolution)(nil),                // 16: homeport.shard.Resolution
 	(*Item)(nil),                      // 17: homeport.shard.Item
-	(*Twins)(nil),                     // 18: homeport.shard.Twins
+	(*Namesakes)(nil),                 // 18: homeport.shard.Namesakes
 	(*State)(nil),                     // 19: homeport.shard.State
 	(*TakeoverRecord)(nil),            // 20: homeport.shard.TakeoverRecord
 	(*OrderRecord)(nil),               // 21: homeport.shard.OrderRecord

@@ -605,11 +605,11 @@ func (m *Item) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Twins) CloneVT() *Twins {
+func (m *Namesakes) CloneVT() *Namesakes {
 	if m == nil {
-		return (*Twins)(nil)
+		return (*Namesakes)(nil)
 	}
-	r := new(Twins)
+	r := new(Namesakes)
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -626,7 +626,7 @@ func (m *Twins) CloneVT() *Twins {
 	return r
 }
 
-func (m *Twins) CloneMessageVT() proto.Message {
+func (m *Namesakes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2230,7 +2230,7 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Twins) MarshalVT() (dAtA []byte, err error) {
+func (m *Namesakes) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2243,12 +2243,12 @@ func (m *Twins) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Twins) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Namesakes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Twins) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Namesakes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3317,7 +3317,7 @@ func (m *Item) SizeVT() (n int) {
 	return n
 }
 
-func (m *Twins) SizeVT() (n int) {
+func (m *Namesakes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6787,7 +6787,7 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Twins) UnmarshalVT(dAtA []byte) error {
+func (m *Namesakes) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6810,10 +6810,10 @@ func (m *Twins) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Twins: wiretype end group for non-group")
+			return fmt.Errorf("proto: Namesakes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Twins: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Namesakes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11128,7 +11128,7 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Twins) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Namesakes) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11151,10 +11151,10 @@ func (m *Twins) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Twins: wiretype end group for non-group")
+			return fmt.Errorf("proto: Namesakes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Twins: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Namesakes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

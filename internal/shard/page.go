@@ -1,0 +1,17 @@
+package shard
+
+import "tidewell.dev/homeport/internal/limits"
+
+// page is the room left in a page.
+type page struct{ items, bytes int }
+
+func newPage(limit uint32) page { return page{limits.Page(limit), limits.PageBytes} }
+
+// take makes room for an item, if there is any left.
+func (p *page) take(size int) bool {
+	if p.items <= 0 || p.bytes <= 0 {
+		return false
+	}
+	p.items, p.bytes = p.items-1, p.bytes-size
+	return true
+}
