@@ -67,7 +67,7 @@ func (j *applyJob) run() {
 
 func (j *applyJob) write(b *pebble.Batch) error {
 	if len(j.entries) > 0 {
-		if err := j.group.machine.Apply(b, j.entries); err != nil {
+		if err := j.group.state.Apply(b, j.entries); err != nil {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (j *applyJob) finish() {
 	}
 	g.log.release(g.applied.Index)
 	if len(j.entries) > 0 {
-		g.machine.Applied()
+		g.state.Applied()
 	}
 }
 

@@ -46,27 +46,27 @@ func (g *Group) compare() {
 	if g.installing || g.compared && (g.leader != nil || !g.log.last().before(g.floor)) {
 		return
 	}
-	s := g.survey()
-	if len(s.voters) == 0 && g.found() {
-		s = g.survey()
+	p := g.picture()
+	if len(p.voters) == 0 && g.found() {
+		p = g.picture()
 	}
-	present, enough := g.quorumOf(s.voters)
-	if !g.holdsMark(s.mark) && g.log.last().index != 0 && (enough || s.running) {
+	present, enough := g.quorumOf(p.voters)
+	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
 		g.erase("the group has restarted since this disk was part of it")
 		return
 	}
-	voter := slices.Contains(s.voters, g.host.name)
+	voter := slices.Contains(p.voters, g.host.name)
 	if !g.compared {
-		g.outsider = len(s.voters) > 0 && !voter
+		g.outsider = len(p.voters) > 0 && !voter
 		g.publish()
 	}
 	if !voter || !enough {
 		return
 	}
-	if len(present) < len(s.voters) && !g.vouched {
+	if len(present) < len(p.voters) && !g.vouched {
 		g.beginEra(present)
 	}
-	g.conclude(s, without(present, g.host.name))
+	g.conclude(p, without(present, g.host.name))
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are
@@ -86,12 +86,12 @@ func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
 // conclude takes on every promise that this copy might have made. A vote went to a candidate, which
 // still has that term. An acknowledged entry came from a leader, and if it was committed then some
 // other voter has it. So the highest term and the best log of all the others cover them all.
-func (g *Group) conclude(s survey, others []string) {
+func (g *Group) conclude(p picture, others []string) {
 	term, floor, sound := g.term(), g.log.last(), 0
 	for _, node := range others {
 		r := g.answer(node)
 		term = max(term, r.Term)
-		if last := lastOf(r); floor.before(last) && holdsMark(r, s.mark) {
+		if last := lastOf(r); floor.before(last) && holdsMark(r, p.mark) {
 			floor = last
 		}
 		if r.Sound {
@@ -99,7 +99,7 @@ func (g *Group) conclude(s survey, others []string) {
 		}
 	}
 	g.floor = floor
-	doubtful := g.doubt.term == 0 && (sound < len(s.voters)-1 || sound == 0)
+	doubtful := g.doubt.term == 0 && (sound < len(p.voters)-1 || sound == 0)
 	if g.compared && !doubtful {
 		return
 	}

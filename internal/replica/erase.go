@@ -50,7 +50,7 @@ func (g *Group) erase(why string) {
 	g.abortIncoming()
 	g.stopRaft()
 	g.publish()
-	g.machine.Close()
+	g.state.Close()
 
 	g.log.erase()
 	h.syncer.request()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +14,7 @@ import (
 type Group struct {
 	host      *Host
 	id        GroupID
-	machine   StateMachine
+	state     StateMachine
 	log       *raftLog
 	applied   *replicapb.Applied // replaced, never changed
 	placement []string           // nil until the host is told
@@ -60,66 +59,11 @@ func (h *Host) openGroup(c storedCopy) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.suspect()
 	h.add(g)
-	g.machine = h.config.NewStateMachine(g)
-	if g.survives(g.log.loadUnapplied(g.applied.Index), "reading the log") && g.survives(g.machine.Load(), "loading") {
+	g.state = h.config.NewStateMachine(g)
+	if g.survives(g.log.loadUnapplied(g.applied.Index), "reading the log") && g.survives(g.state.Load(), "loading") {
 		g.meetPeers()
 	}
 	return g
-}
-
-// Bounds on what Raft sends and hands over for applying at a time.
-const (
-	appendBytes   = 1 << 20
-	inflightBytes = 4 << 20
-	inflightCount = 512
-	applyBytes    = 128 << 10
-	// backlogBytes is what a follower may have committed and not applied. Past it, it takes no more
-	// entries, so that a leader cannot outrun both its followers for long.
-	backlogBytes = 8 << 20
-)
-
-// startRaft has the copy take part in Raft, from what its log and state say.
-func (g *Group) startRaft() {
-	g.log.saveHead()
-	g.wrote = g.host.syncer.request()
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:      raftID(g.host.name),
-		Storage: raftStorage{g.log, g.roster()},
-		Applied: g.applied.Index,
-		Logger:  raftLogger{},
-
-		// Only leaders are ticked, and only to send a heartbeat. So a follower that knows a leader
-		// refuses every vote until it is told to forget that leader.
-		HeartbeatTick: 1,
-		ElectionTick:  1 << 30,
-		CheckQuorum:   true,
-		PreVote:       true,
-
-		AsyncStorageWrites:        true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             appendBytes,
-		MaxInflightBytes:          inflightBytes,
-		MaxInflightMsgs:           inflightCount,
-		MaxCommittedSizePerReady:  applyBytes,
-	})
-	g.host.must(err, "starting Raft")
-	g.node, g.acked = node, position{}
-	g.awaitElection(1)
-	g.touch()
-}
-
-// stopRaft drops all that Raft has not yet handed over, as a crash would.
-func (g *Group) stopRaft() {
-	g.endLeadership()
-	g.node, g.leader = nil, nil
-}
-
-// step gives Raft a message. Raft refuses only what comes from strangers or at the wrong time, and
-// to lose a message is always allowed.
-func (g *Group) step(m *raftpb.Message) {
-	_ = g.node.Step(m)
-	g.touch()
 }
 
 // receive takes a Raft message from a peer.
@@ -201,7 +145,7 @@ func (g *Group) publish() {
 	if s != g.status {
 		g.status = s
 		g.wake()
-		g.machine.Changed(s)
+		g.state.Changed(s)
 	}
 }
 
@@ -227,31 +171,3 @@ func (g *Group) term() uint64              { return g.log.head.Term }
 func (g *Group) era() uint64               { return g.log.head.Era.GetNumber() }
 func (g *Group) roster() *replicapb.Roster { return g.applied.Roster }
 func (g *Group) logger() *slog.Logger      { return g.host.m.Log().With("group", g.id) }
-
-// raftStorage is a log together with the roster that Raft starts from.
-type raftStorage struct {
-	*raftLog
-	roster *replicapb.Roster
-}
-
-func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	hard := &raftpb.HardState{Term: new(s.head.Term), Vote: new(s.head.Vote), Commit: new(s.head.Commit)}
-	members := &raftpb.ConfState{Voters: raftIDs(s.roster.GetVoters()), Learners: raftIDs(s.roster.GetLearners()), AutoLeave: new(false)}
-	return hard, members, nil
-}
-
-// raftLogger drops Raft's commentary, which knows neither groups nor names, and keeps its assertions.
-type raftLogger struct{}
-
-func (raftLogger) Debug(...any)                   {}
-func (raftLogger) Debugf(string, ...any)          {}
-func (raftLogger) Info(...any)                    {}
-func (raftLogger) Infof(string, ...any)           {}
-func (raftLogger) Warning(...any)                 {}
-func (raftLogger) Warningf(string, ...any)        {}
-func (raftLogger) Error(...any)                   {}
-func (raftLogger) Errorf(string, ...any)          {}
-func (raftLogger) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
-func (raftLogger) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
-func (raftLogger) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
-func (raftLogger) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -51,7 +51,7 @@ func (g *Group) pollAll() {
 
 // consulted lists the other nodes that may know of the group.
 func (g *Group) consulted() []string {
-	return without(union(g.placement, g.survey().voters), g.host.name)
+	return without(union(g.placement, g.picture().voters), g.host.name)
 }
 
 // reportNoCopy answers for a group that this node has no copy of. It may be a voter that was wiped.

@@ -30,40 +30,40 @@ func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 	}
 	switch g := h.groups[GroupID(t.Group)]; {
 	case g == nil || g.erasing:
-		if t.GetReceipt() == nil {
-			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Receipt{Receipt: &replicapb.Receipt{}}})
+		if t.GetReply() == nil {
+			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}}})
 		}
 	case t.GetOffer().GetApplied().GetRoster() != nil:
 		g.receiveOffer(p, t.Id, t.GetOffer())
 	case t.GetChunk() != nil:
 		g.receiveChunk(p, t.Id, t.GetChunk())
-	case t.GetReceipt() != nil:
-		g.receiveReceipt(p, t.Id, t.GetReceipt())
+	case t.GetReply() != nil:
+		g.receiveReply(p, t.Id, t.GetReply())
 	}
 }
 
-func (g *Group) sendReceipt(to *peer, id uint64, verdict replicapb.Receipt_Verdict) {
-	receipt := &replicapb.Receipt{Verdict: verdict, Term: g.term()}
-	to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: id, Step: &replicapb.Transfer_Receipt{Receipt: receipt}})
+func (g *Group) sendReply(to *peer, id uint64, verdict replicapb.Reply_Verdict) {
+	reply := &replicapb.Reply{Verdict: verdict, Term: g.term()}
+	to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: id, Step: &replicapb.Transfer_Reply{Reply: reply}})
 }
 
 // judge decides on an offer, when it arrives and again just before it is installed.
-func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Receipt_Verdict {
+func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	switch {
 	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
-		return replicapb.Receipt_REFUSED
+		return replicapb.Reply_REFUSED
 	case o.Seed && g.votesUnderAnother(from):
 		// The group has moved here, and the sender and its quorum are back from disks older than that.
-		return replicapb.Receipt_REFUSED
+		return replicapb.Reply_REFUSED
 	case o.Seed && g.seededIn != o.Term:
-		return replicapb.Receipt_MORE
+		return replicapb.Reply_MORE
 	case !g.compared:
-		return replicapb.Receipt_REFUSED
+		return replicapb.Reply_REFUSED
 	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
 		// To install it would drop the entries after it, which this copy may have acknowledged.
-		return replicapb.Receipt_DONE
+		return replicapb.Reply_DONE
 	}
-	return replicapb.Receipt_MORE
+	return replicapb.Reply_MORE
 }
 
 func (g *Group) votesUnderAnother(than *peer) bool {
@@ -76,10 +76,10 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 		return
 	}
 	verdict := g.judge(from, offer)
-	if verdict == replicapb.Receipt_MORE {
+	if verdict == replicapb.Reply_MORE {
 		g.abortIncoming()
 		if h.receiving >= transfersAtOnce {
-			verdict = replicapb.Receipt_REFUSED
+			verdict = replicapb.Reply_REFUSED
 		} else {
 			h.receiving++
 			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
@@ -88,13 +88,13 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 		}
 	}
 	g.acked = position{} // the leader will probe afresh
-	g.sendReceipt(from, id, verdict)
+	g.sendReply(from, id, verdict)
 }
 
 func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 	h, in := g.host, g.incoming
 	if in == nil || in.id != id || in.writing || chunk.Sequence != in.chunks+1 {
-		g.sendReceipt(from, id, replicapb.Receipt_REFUSED)
+		g.sendReply(from, id, replicapb.Reply_REFUSED)
 		return
 	}
 	in.chunks++
@@ -107,13 +107,13 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 		case err != nil:
 			g.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
 			g.abortIncoming()
-			g.sendReceipt(from, id, replicapb.Receipt_REFUSED)
+			g.sendReply(from, id, replicapb.Reply_REFUSED)
 		case chunk.Last:
 			g.install(in)
 		case h.Pressure().Strained:
-			h.m.After(strainedRest, func() { g.sendReceipt(from, id, replicapb.Receipt_MORE) })
+			h.m.After(strainedRest, func() { g.sendReply(from, id, replicapb.Reply_MORE) })
 		default:
-			g.sendReceipt(from, id, replicapb.Receipt_MORE)
+			g.sendReply(from, id, replicapb.Reply_MORE)
 		}
 	})
 }
@@ -122,9 +122,9 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 // does the second.
 func (g *Group) install(in *incoming) {
 	h := g.host
-	if verdict := g.judge(in.from, in.offer); verdict != replicapb.Receipt_MORE {
+	if verdict := g.judge(in.from, in.offer); verdict != replicapb.Reply_MORE {
 		g.abortIncoming()
-		g.sendReceipt(in.from, in.id, verdict)
+		g.sendReply(in.from, in.id, verdict)
 		return
 	}
 	g.stopRaft()
@@ -145,11 +145,11 @@ func (g *Group) install(in *incoming) {
 			g.suspect()
 			g.compared, g.floor, g.seededIn = true, at, in.offer.Term
 		}
-		if g.survives(g.machine.Load(), "loading a snapshot") {
+		if g.survives(g.state.Load(), "loading a snapshot") {
 			g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
 			g.meetPeers()
 			g.startRaft()
-			g.sendReceipt(in.from, in.id, replicapb.Receipt_DONE)
+			g.sendReply(in.from, in.id, replicapb.Reply_DONE)
 		}
 	})
 }

@@ -82,7 +82,7 @@ func (p *peer) transfer(t *replicapb.Transfer) {
 	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
 }
 
-func (g *Group) receiveReceipt(from *peer, id uint64, r *replicapb.Receipt) {
+func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	if g.lead == nil {
 		return
 	}
@@ -92,10 +92,10 @@ func (g *Group) receiveReceipt(from *peer, id uint64, r *replicapb.Receipt) {
 		return
 	}
 	switch {
-	case r.Verdict == replicapb.Receipt_MORE && o.next != nil:
+	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
 		o.deadline = g.host.now + transferTimeout
 		g.host.m.After(g.host.rest(o.sentAt), func() { g.sendChunk(f, o) })
-	case r.Verdict == replicapb.Receipt_DONE:
+	case r.Verdict == replicapb.Reply_DONE:
 		g.abortOutgoing(f)
 		f.seeded = f.seeded || o.seed
 		g.resetProgress(from.name)

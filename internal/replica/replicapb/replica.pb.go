@@ -23,53 +23,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Receipt_Verdict int32
+type Reply_Verdict int32
 
 const (
-	Receipt_REFUSED Receipt_Verdict = 0
-	Receipt_MORE    Receipt_Verdict = 1
+	Reply_REFUSED Reply_Verdict = 0
+	Reply_MORE    Reply_Verdict = 1
 	// The receiver holds the snapshot, or has no need of it.
-	Receipt_DONE Receipt_Verdict = 2
+	Reply_DONE Reply_Verdict = 2
 )
 
-// Enum value maps for Receipt_Verdict.
+// Enum value maps for Reply_Verdict.
 var (
-	Receipt_Verdict_name = map[int32]string{
+	Reply_Verdict_name = map[int32]string{
 		0: "REFUSED",
 		1: "MORE",
 		2: "DONE",
 	}
-	Receipt_Verdict_value = map[string]int32{
+	Reply_Verdict_value = map[string]int32{
 		"REFUSED": 0,
 		"MORE":    1,
 		"DONE":    2,
 	}
 )
 
-func (x Receipt_Verdict) Enum() *Receipt_Verdict {
-	p := new(Receipt_Verdict)
+func (x Reply_Verdict) Enum() *Reply_Verdict {
+	p := new(Reply_Verdict)
 	*p = x
 	return p
 }
 
-func (x Receipt_Verdict) String() string {
+func (x Reply_Verdict) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Receipt_Verdict) Descriptor() protoreflect.EnumDescriptor {
+func (Reply_Verdict) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_replica_replicapb_replica_proto_enumTypes[0].Descriptor()
 }
 
-func (Receipt_Verdict) Type() protoreflect.EnumType {
+func (Reply_Verdict) Type() protoreflect.EnumType {
 	return &file_internal_replica_replicapb_replica_proto_enumTypes[0]
 }
 
-func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
+func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Receipt_Verdict.Descriptor instead.
-func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Reply_Verdict.Descriptor instead.
+func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9, 0}
 }
 
@@ -606,7 +606,7 @@ func (x *Pulse) GetTurnaroundUs() uint32 {
 	return 0
 }
 
-// Transfer is one step of sending a snapshot. Each is answered by a receipt before the next is sent.
+// Transfer is one step of sending a snapshot. Each is answered by a reply before the next is sent.
 type Transfer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -616,7 +616,7 @@ type Transfer struct {
 	//
 	//	*Transfer_Offer
 	//	*Transfer_Chunk
-	//	*Transfer_Receipt
+	//	*Transfer_Reply
 	Step          isTransfer_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -698,10 +698,10 @@ func (x *Transfer) GetChunk() *Chunk {
 	return nil
 }
 
-func (x *Transfer) GetReceipt() *Receipt {
+func (x *Transfer) GetReply() *Reply {
 	if x != nil {
-		if x, ok := x.Step.(*Transfer_Receipt); ok {
-			return x.Receipt
+		if x, ok := x.Step.(*Transfer_Reply); ok {
+			return x.Reply
 		}
 	}
 	return nil
@@ -719,15 +719,15 @@ type Transfer_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,5,opt,name=chunk,proto3,oneof"`
 }
 
-type Transfer_Receipt struct {
-	Receipt *Receipt `protobuf:"bytes,6,opt,name=receipt,proto3,oneof"`
+type Transfer_Reply struct {
+	Reply *Reply `protobuf:"bytes,6,opt,name=reply,proto3,oneof"`
 }
 
 func (*Transfer_Offer) isTransfer_Step() {}
 
 func (*Transfer_Chunk) isTransfer_Step() {}
 
-func (*Transfer_Receipt) isTransfer_Step() {}
+func (*Transfer_Reply) isTransfer_Step() {}
 
 // Offer opens a transfer.
 type Offer struct {
@@ -862,30 +862,30 @@ func (x *Chunk) GetLast() bool {
 	return false
 }
 
-// Receipt answers an offer or a chunk.
-type Receipt struct {
+// Reply answers an offer or a chunk.
+type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Verdict Receipt_Verdict        `protobuf:"varint,1,opt,name=verdict,proto3,enum=homeport.replica.Receipt_Verdict" json:"verdict,omitempty"`
+	Verdict Reply_Verdict          `protobuf:"varint,1,opt,name=verdict,proto3,enum=homeport.replica.Reply_Verdict" json:"verdict,omitempty"`
 	// The receiver's term.
 	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Receipt) Reset() {
-	*x = Receipt{}
+func (x *Reply) Reset() {
+	*x = Reply{}
 	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Receipt) String() string {
+func (x *Reply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Receipt) ProtoMessage() {}
+func (*Reply) ProtoMessage() {}
 
-func (x *Receipt) ProtoReflect() protoreflect.Message {
+func (x *Reply) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -897,19 +897,19 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Receipt) GetVerdict() Receipt_Verdict {
+func (x *Reply) GetVerdict() Reply_Verdict {
 	if x != nil {
 		return x.Verdict
 	}
-	return Receipt_REFUSED
+	return Reply_REFUSED
 }
 
-func (x *Receipt) GetTerm() uint64 {
+func (x *Reply) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
@@ -967,14 +967,14 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
 	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
-	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\"\xea\x01\n" +
+	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\"\xe4\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
 	"\ato_life\x18\x03 \x01(\x06R\x06toLife\x12/\n" +
 	"\x05offer\x18\x04 \x01(\v2\x17.homeport.replica.OfferH\x00R\x05offer\x12/\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x17.homeport.replica.ChunkH\x00R\x05chunk\x125\n" +
-	"\areceipt\x18\x06 \x01(\v2\x19.homeport.replica.ReceiptH\x00R\areceiptB\x06\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x17.homeport.replica.ChunkH\x00R\x05chunk\x12/\n" +
+	"\x05reply\x18\x06 \x01(\v2\x17.homeport.replica.ReplyH\x00R\x05replyB\x06\n" +
 	"\x04step\"\x8d\x01\n" +
 	"\x05Offer\x12'\n" +
 	"\x03era\x18\x01 \x01(\v2\x15.homeport.replica.EraR\x03era\x12\x12\n" +
@@ -984,9 +984,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x86\x01\n" +
-	"\aReceipt\x12;\n" +
-	"\averdict\x18\x01 \x01(\x0e2!.homeport.replica.Receipt.VerdictR\averdict\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x82\x01\n" +
+	"\x05Reply\x129\n" +
+	"\averdict\x18\x01 \x01(\x0e2\x1f.homeport.replica.Reply.VerdictR\averdict\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"*\n" +
 	"\aVerdict\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\b\n" +
@@ -1008,17 +1008,17 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 var file_internal_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
-	(Receipt_Verdict)(0), // 0: homeport.replica.Receipt.Verdict
-	(*Roster)(nil),       // 1: homeport.replica.Roster
-	(*Applied)(nil),      // 2: homeport.replica.Applied
-	(*Head)(nil),         // 3: homeport.replica.Head
-	(*Era)(nil),          // 4: homeport.replica.Era
-	(*Report)(nil),       // 5: homeport.replica.Report
-	(*Pulse)(nil),        // 6: homeport.replica.Pulse
-	(*Transfer)(nil),     // 7: homeport.replica.Transfer
-	(*Offer)(nil),        // 8: homeport.replica.Offer
-	(*Chunk)(nil),        // 9: homeport.replica.Chunk
-	(*Receipt)(nil),      // 10: homeport.replica.Receipt
+	(Reply_Verdict)(0), // 0: homeport.replica.Reply.Verdict
+	(*Roster)(nil),     // 1: homeport.replica.Roster
+	(*Applied)(nil),    // 2: homeport.replica.Applied
+	(*Head)(nil),       // 3: homeport.replica.Head
+	(*Era)(nil),        // 4: homeport.replica.Era
+	(*Report)(nil),     // 5: homeport.replica.Report
+	(*Pulse)(nil),      // 6: homeport.replica.Pulse
+	(*Transfer)(nil),   // 7: homeport.replica.Transfer
+	(*Offer)(nil),      // 8: homeport.replica.Offer
+	(*Chunk)(nil),      // 9: homeport.replica.Chunk
+	(*Reply)(nil),      // 10: homeport.replica.Reply
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
@@ -1028,10 +1028,10 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 4: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
 	8,  // 5: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
 	9,  // 6: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	10, // 7: homeport.replica.Transfer.receipt:type_name -> homeport.replica.Receipt
+	10, // 7: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
 	4,  // 8: homeport.replica.Offer.era:type_name -> homeport.replica.Era
 	2,  // 9: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	0,  // 10: homeport.replica.Receipt.verdict:type_name -> homeport.replica.Receipt.Verdict
+	0,  // 10: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1047,7 +1047,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 	file_internal_replica_replicapb_replica_proto_msgTypes[6].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
-		(*Transfer_Receipt)(nil),
+		(*Transfer_Reply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

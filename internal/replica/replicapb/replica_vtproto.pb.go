@@ -232,12 +232,12 @@ func (m *Transfer_Chunk) CloneVT() isTransfer_Step {
 	return r
 }
 
-func (m *Transfer_Receipt) CloneVT() isTransfer_Step {
+func (m *Transfer_Reply) CloneVT() isTransfer_Step {
 	if m == nil {
-		return (*Transfer_Receipt)(nil)
+		return (*Transfer_Reply)(nil)
 	}
-	r := new(Transfer_Receipt)
-	r.Receipt = m.Receipt.CloneVT()
+	r := new(Transfer_Reply)
+	r.Reply = m.Reply.CloneVT()
 	return r
 }
 
@@ -284,11 +284,11 @@ func (m *Chunk) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Receipt) CloneVT() *Receipt {
+func (m *Reply) CloneVT() *Reply {
 	if m == nil {
-		return (*Receipt)(nil)
+		return (*Reply)(nil)
 	}
-	r := new(Receipt)
+	r := new(Reply)
 	r.Verdict = m.Verdict
 	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
@@ -298,7 +298,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	return r
 }
 
-func (m *Receipt) CloneMessageVT() proto.Message {
+func (m *Reply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -887,15 +887,15 @@ func (m *Transfer_Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Transfer_Receipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Transfer_Reply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Transfer_Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Transfer_Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Receipt != nil {
-		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Reply != nil {
+		size, err := m.Reply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1033,7 +1033,7 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Receipt) MarshalVT() (dAtA []byte, err error) {
+func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1046,12 +1046,12 @@ func (m *Receipt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Receipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1316,14 +1316,14 @@ func (m *Transfer_Chunk) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Transfer_Receipt) SizeVT() (n int) {
+func (m *Transfer_Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Receipt != nil {
-		l = m.Receipt.SizeVT()
+	if m.Reply != nil {
+		l = m.Reply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1374,7 +1374,7 @@ func (m *Chunk) SizeVT() (n int) {
 	return n
 }
 
-func (m *Receipt) SizeVT() (n int) {
+func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2798,7 +2798,7 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2825,16 +2825,16 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Step.(*Transfer_Receipt); ok {
-				if err := oneof.Receipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Step.(*Transfer_Reply); ok {
+				if err := oneof.Reply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Receipt{}
+				v := &Reply{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Step = &Transfer_Receipt{Receipt: v}
+				m.Step = &Transfer_Reply{Reply: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3145,7 +3145,7 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Receipt) UnmarshalVT(dAtA []byte) error {
+func (m *Reply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3168,10 +3168,10 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3188,7 +3188,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Verdict |= Receipt_Verdict(b&0x7F) << shift
+				m.Verdict |= Reply_Verdict(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4658,7 +4658,7 @@ func (m *Transfer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4685,16 +4685,16 @@ func (m *Transfer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Step.(*Transfer_Receipt); ok {
-				if err := oneof.Receipt.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Step.(*Transfer_Reply); ok {
+				if err := oneof.Reply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Receipt{}
+				v := &Reply{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Step = &Transfer_Receipt{Receipt: v}
+				m.Step = &Transfer_Reply{Reply: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -5002,7 +5002,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5025,10 +5025,10 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5045,7 +5045,7 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Verdict |= Receipt_Verdict(b&0x7F) << shift
+				m.Verdict |= Reply_Verdict(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,8 +7,8 @@ import (
 	"tidewell.dev/homeport/internal/replica/replicapb"
 )
 
-// survey is what a copy can tell of its group, from its own disk and the answers that it has so far.
-type survey struct {
+// picture is what a copy can tell of its group, from its own disk and the answers that it has so far.
+type picture struct {
 	// mark is of the last Restart that is known to be committed. Copies without it are disregarded.
 	mark    uint32
 	running bool // the copy that says so has compared logs
@@ -17,18 +17,18 @@ type survey struct {
 	voters []string
 }
 
-func (g *Group) survey() survey {
-	copies := g.accounts(union(g.placement, g.newcomers()))
+func (g *Group) picture() picture {
+	copies := g.reportsAround(union(g.placement, g.newcomers()))
 	if !slices.ContainsFunc(copies, func(r *replicapb.Report) bool { return r.LastIndex != 0 }) {
 		// Nobody that this copy knows of holds anything, but somebody who knows of it may.
-		copies = g.accounts(slices.Sorted(maps.Keys(g.reports)))
+		copies = g.reportsAround(slices.Sorted(maps.Keys(g.reports)))
 	}
 	main := mainLine(copies)
-	s := survey{mark: lastMark(main.Lineage), running: !main.Suspect}
+	p := picture{mark: lastMark(main.Lineage), running: !main.Suspect}
 
 	roster, best := main.Roster, main
 	for _, r := range copies {
-		if !holdsMark(r, s.mark) {
+		if !holdsMark(r, p.mark) {
 			continue
 		}
 		if r.Roster.GetIndex() > roster.GetIndex() {
@@ -38,13 +38,13 @@ func (g *Group) survey() survey {
 			best = r
 		}
 	}
-	s.voters = roster.GetVoters()
+	p.voters = roster.GetVoters()
 	for _, later := range best.Pending {
 		if later.Index > roster.GetIndex() {
-			s.voters = union(s.voters, later.Voters)
+			p.voters = union(p.voters, later.Voters)
 		}
 	}
-	return s
+	return p
 }
 
 // newcomers returns the nodes that count this copy as a voter, in a later roster of the same lineage.
@@ -64,9 +64,9 @@ func (g *Group) newcomers() (nodes []string) {
 	return nodes
 }
 
-// accounts returns this copy's own report, the answers of some nodes, and those of every voter that
+// reportsAround returns this copy's own report, the answers of some nodes, and those of every voter that
 // any of them names. Other reports may be from copies that have left the group.
-func (g *Group) accounts(nodes []string) (copies []*replicapb.Report) {
+func (g *Group) reportsAround(nodes []string) (copies []*replicapb.Report) {
 	nodes = union([]string{g.host.name}, nodes)
 	for i := 0; i < len(nodes); i++ {
 		r := g.answer(nodes[i])
