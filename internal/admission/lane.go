@@ -8,8 +8,11 @@ import (
 
 // Paces, in cost a second.
 const (
-	// slowestPace is granted whatever clients feel, since a backlog is a risk too.
-	slowestPace = 2500
+	// A backlog is a risk too. So whatever clients feel, the pace is at least slowestPace, and up to
+	// mostOwedPace it is enough to work off what is owed in owedWithin.
+	slowestPace  = 2500
+	mostOwedPace = 24_000
+	owedWithin   = 220 * time.Second
 	// restingPace is where a lane starts from.
 	restingPace = 10_000
 	// burst is how much unused time a lane may save up.
@@ -26,6 +29,7 @@ type Lane struct {
 
 	pace  float64         // zero for no limit
 	paid  machine.Instant // when all that has begun will have been paid for
+	owed  Cost
 	armed bool
 	begun Cost // since the last review
 }
@@ -51,6 +55,9 @@ func (l *Lane) End(cost Cost) {
 	l.control.finish(cost)
 	l.serve()
 }
+
+// Owe says how large the backlogs that are now draining were at their largest.
+func (l *Lane) Owe(cost Cost) { l.owed = cost }
 
 func (l *Lane) serve() {
 	if l.serving {
@@ -83,7 +90,7 @@ func (l *Lane) due() bool {
 // is never left far above what was.
 func (l *Lane) adjust(factor float64, elapsed time.Duration) {
 	used := float64(l.begun) / elapsed.Seconds()
-	l.pace = max(slowestPace, min(l.pace*factor, max(restingPace, 2*used)))
+	l.pace = max(slowestPace, min(float64(l.owed)/owedWithin.Seconds(), mostOwedPace), min(l.pace*factor, max(restingPace, 2*used)))
 	l.begun = 0
 }
 

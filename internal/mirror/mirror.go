@@ -114,9 +114,12 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 
 func (mr *Mirror) pulse() {
 	standing := mr.lease.Standing()
+	var owed admission.Cost
 	for _, s := range slices.Clone(mr.streams) {
 		s.pulse(standing)
+		owed += s.owed()
 	}
+	mr.admission.Spare.Owe(owed)
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
 }
 

@@ -32,10 +32,31 @@ type receiver struct {
 	fresh uint64
 	seen  heartbeat
 
+	drain drain
+
 	// acknowledged is the end of the inbox as the twin was last told.
 	acknowledged uint64
 	gap          *mirrorpb.Gap
 	lag          lag
+}
+
+// drain is a backlog, from when the stream fell behind until its lag is short again.
+type drain struct {
+	largest uint64 // in entries
+	// What has been proposed so far.
+	entries int
+	cost    admission.Cost
+}
+
+// owed estimates the cost of the stream's backlog at its largest.
+func (s *stream) owed() admission.Cost {
+	d, end := &s.drain, s.shard.Account().Inbox.End
+	if !s.flowing() || s.lag.at(s.m.Now()) < searchAfter {
+		*d = drain{}
+		return 0
+	}
+	d.largest = max(d.largest, max(s.twinEnd, end)-end)
+	return admission.Cost(float64(d.largest) * float64(d.cost+1) / float64(d.entries+1))
 }
 
 // watch follows the end of the twin's log. What it wrote during a silence is backlog.
@@ -95,6 +116,7 @@ func (s *stream) proposeHeld(lane *admission.Lane) {
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
+	s.drain.entries, s.drain.cost = s.drain.entries+len(batch.Entries), s.drain.cost+cost
 	lane.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
 		if s.proposals--; r.Response != nil {

@@ -16,7 +16,9 @@ const (
 	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
 	windowBytes = 2 << 20
 	tailBytes   = 2 << 20
-	resendAfter = 2 * time.Second
+	// A backlog starts with a small window, or a heal would have every stream read a whole one at once.
+	firstReachBytes = 2 * batchBytes
+	resendAfter     = 2 * time.Second
 )
 
 // sender ships the outbox. It sends ahead of acknowledgements, and goes back when the twin reports a
@@ -27,6 +29,7 @@ type sender struct {
 	attempt         uint64
 	flights         []flight
 	flying          int
+	reach           int // the window for a backlog
 	progressed      machine.Instant
 
 	// tail is the outbox's newest entries, so that a stream that keeps up never reads the store.
@@ -84,6 +87,9 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	if end > s.delivered {
 		s.progressed = s.m.Now()
 	}
+	if !was {
+		s.reach = firstReachBytes
+	}
 	if s.delivered = end; !was || s.next <= end {
 		s.rewind(end + 1)
 	}
@@ -107,6 +113,16 @@ func (s *stream) release() {
 		} else {
 			s.receipts = append(s.receipts, r)
 		}
+	}
+}
+
+// hearAppetite comes before hearInbox. A twin that holds batches has lost none, and one that has run
+// out of them could take more.
+func (s *stream) hearAppetite(b *mirrorpb.Beat) {
+	if b.Holding {
+		s.progressed = s.m.Now()
+	} else if b.InboxEnd > s.delivered && s.flying >= s.reach {
+		s.reach = min(2*s.reach, windowBytes)
 	}
 }
 
@@ -189,7 +205,7 @@ func (s *stream) launch(b *shardpb.Batch) *shardpb.Batch {
 
 // fetch reads the next batch of a backlog from the store.
 func (s *stream) fetch() {
-	if s.fetching {
+	if s.fetching || s.flying >= s.reach {
 		return
 	}
 	s.fetching = true
@@ -203,7 +219,7 @@ func (s *stream) fetch() {
 		if attempt == s.attempt && first == s.next {
 			s.fetched = append(s.fetched, s.launch(batch))
 		}
-		if s.peer.data.Kick(); s.behindTail() && s.flying < windowBytes {
+		if s.peer.data.Kick(); s.behindTail() {
 			s.fetch()
 		}
 	})

@@ -182,9 +182,8 @@ func (s *stream) beat() *mirrorpb.Beat {
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent machine.Instant) {
-	if s.heard = s.m.Now(); b.Holding {
-		s.progressed = s.heard
-	}
+	s.heard = s.m.Now()
+	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
 		s.twinEnd = b.OutboxEnd
