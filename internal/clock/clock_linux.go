@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/quiet"
 )
 
 // read makes a raw call, because the ordinary kind tells Go's scheduler that it might block, which
@@ -35,8 +36,8 @@ func NewAlarm(ring func()) (*Alarm, error) {
 	a := &Alarm{fd: uintptr(fd), file: os.NewFile(uintptr(fd), "alarm")}
 	go func() {
 		var expirations [8]byte
-		for {
-			if _, err := a.file.Read(expirations[:]); err != nil {
+		for stream := quiet.NewStream(a.file); ; {
+			if _, err := stream.Read(expirations[:]); err != nil {
 				return
 			}
 			ring()

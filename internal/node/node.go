@@ -25,6 +25,7 @@ import (
 	"tidewell.dev/homeport/internal/memory"
 	"tidewell.dev/homeport/internal/pace"
 	"tidewell.dev/homeport/internal/process"
+	"tidewell.dev/homeport/internal/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -134,8 +135,8 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	n.traffic.server.Store(server)
 
 	failed := make(chan error, 2)
-	go func() { failed <- server.ServeHTTPOn(httpListener) }()
-	go func() { failed <- server.ServeGRPCOn(grpcListener) }()
+	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()
+	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener}) }()
 	n.log.Info("started", "cluster", n.Cluster, "region", n.config.Region, "peer", n.Peer, "http", n.HTTP, "grpc", n.config.GRPC,
 		"data", n.config.Data, "memory", n.config.Memory.String(), "peer_tls", n.keys != nil, "client_tls", n.clientTLS())
 	select {

@@ -1,13 +1,12 @@
 package process
 
 import (
-	"errors"
 	"net"
 	"sync"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/quiet"
 )
 
 // writeBytes is how much a socket gathers before it writes without being told to. It is well above
@@ -18,7 +17,7 @@ const writeBytes = 256 << 10
 // system call and a packet, and a write could not be left half done.
 type socket struct {
 	net.Conn
-	raw    syscall.RawConn
+	stream *quiet.Stream
 	writes prometheus.Counter
 
 	mutex     sync.Mutex // TLS also writes when it reads an alert or a new key
@@ -27,9 +26,10 @@ type socket struct {
 }
 
 func newSocket(tcp *net.TCPConn, writes prometheus.Counter) *socket {
-	raw, _ := tcp.SyscallConn() // fails only for nil
-	return &socket{Conn: tcp, raw: raw, writes: writes}
+	return &socket{Conn: tcp, stream: quiet.NewStream(tcp), writes: writes}
 }
+
+func (s *socket) Read(p []byte) (int, error) { return s.stream.Read(p) }
 
 func (s *socket) gather() {
 	s.mutex.Lock()
@@ -63,22 +63,11 @@ func (s *socket) flush(manner manner) (left bool, err error) {
 		return false, nil
 	}
 	s.writes.Inc()
-	write := s.writeWhatFits
+	write := s.stream.WriteWhatFits
 	if manner == waiting {
-		write = s.Conn.Write
+		write = s.stream.Write
 	}
 	n, err := write(s.gathered)
 	s.gathered = s.gathered[:copy(s.gathered, s.gathered[n:])]
 	return len(s.gathered) > 0 && err == nil, err
-}
-
-func (s *socket) writeWhatFits(p []byte) (n int, err error) {
-	closed := s.raw.Write(func(fd uintptr) bool {
-		n, err = unix.Write(int(fd), p)
-		return true
-	})
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-		err = nil
-	}
-	return max(n, 0), errors.Join(closed, err)
 }
