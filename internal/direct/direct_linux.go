@@ -1,0 +1,115 @@
+package direct
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	blockBytes = 4 << 10
+	// keptBytes is the size of the buffer, but while a larger write needs it.
+	keptBytes = 1 << 20
+)
+
+type fileSystem struct {
+	vfs.FS
+
+	mutex sync.Mutex // for all that follows: a node writes one file at a time
+	queue *queue
+	// blocks is what was last written, to file last from offset start. The next write begins in it.
+	blocks []byte
+	last   *file
+	start  int64
+}
+
+// New wraps the real file system. It lasts as long as the process.
+func New(fs vfs.FS) vfs.FS {
+	q, err := newQueue()
+	if err != nil {
+		return fs // a sandbox may forbid it
+	}
+	return &fileSystem{FS: fs, queue: q}
+}
+
+// OpenReadWrite implements vfs.FS.
+func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	ordinary, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil || !strings.HasSuffix(name, ".log") {
+		return ordinary, err
+	}
+	direct, err := os.OpenFile(name, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return ordinary, nil // not on this file system
+	} else if err != nil {
+		return nil, errors.Join(err, ordinary.Close())
+	}
+	return &file{File: ordinary, fs: fs, direct: direct}, nil
+}
+
+// file is read through the kernel's cache, which drops the pages that are written past it.
+type file struct {
+	vfs.File
+	fs     *fileSystem
+	direct *os.File
+	synced bool
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	fs := f.fs
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if len(p) == 0 {
+		return 0, nil
+	}
+	start, head := offset&^(blockBytes-1), int(offset%blockBytes)
+	blocks := fs.room((head + len(p) + blockBytes - 1) &^ (blockBytes - 1))
+	last := fs.last
+	fs.last = nil
+	if last == f && start >= fs.start && offset <= fs.start+int64(len(fs.blocks)) {
+		copy(blocks[:head], fs.blocks[start-fs.start:])
+	} else if n, err := f.ReadAt(blocks[:head], start); err == nil || errors.Is(err, io.EOF) {
+		clear(blocks[n:head])
+	} else {
+		return 0, err
+	}
+	clear(blocks[head+copy(blocks[head:], p):])
+
+	written, err := fs.queue.write(f.direct, blocks, start)
+	if !written && err == nil {
+		_, err = f.direct.WriteAt(blocks, start)
+	}
+	if err != nil {
+		return 0, err
+	}
+	fs.blocks, fs.last, fs.start = blocks, f, start
+	return len(p), nil
+}
+
+// room returns n bytes of aligned memory, which may be those of the last write.
+func (fs *fileSystem) room(n int) []byte {
+	if n <= cap(fs.blocks) && cap(fs.blocks) <= 4*max(n, keptBytes) {
+		return fs.blocks[:n]
+	}
+	memory := make([]byte, max(n, keptBytes)+blockBytes)
+	skip := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
+	return memory[skip : skip+n]
+}
+
+// SyncData has work only the first time: an earlier process may have left some in the kernel's cache.
+func (f *file) SyncData() error {
+	if f.synced {
+		return nil
+	}
+	err := f.File.SyncData()
+	f.synced = err == nil
+	return err
+}
+
+func (f *file) Close() error { return errors.Join(f.direct.Close(), f.File.Close()) }
