@@ -21,11 +21,13 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/console"
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/direct"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/memory"
 	"tidewell.dev/homeport/internal/pace"
 	"tidewell.dev/homeport/internal/process"
 	"tidewell.dev/homeport/internal/quiet"
+	"tidewell.dev/homeport/internal/threads"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -101,7 +103,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		url = "https://" + n.HTTP
 	}
 	return core.Start(p, core.Config{
-		FS: pace.New(vfs.Default, n.debt), Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
+		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,
@@ -133,6 +135,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 		TLS: n.forClients(), Registry: n.registry, Log: n.log, Console: console.Handler(),
 	})
 	n.traffic.server.Store(server)
+	go threads.Govern(ctx) // only now, since the parts have sized themselves by the most there may be
 
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()

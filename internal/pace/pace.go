@@ -34,6 +34,9 @@ func New(fs vfs.FS, debt func() int) *FS { return &FS{FS: fs, debt: debt} }
 // share is the part of its time that a job may work.
 func (fs *FS) share() float64 {
 	least := min(1, float64(runtime.NumCPU())/leastShare)
+	if runtime.GOMAXPROCS(0) == 1 {
+		least = 1.0 / leastShare // nothing else runs meanwhile, whatever the machine has
+	}
 	return least + (1-least)*float64(min(fs.debt(), debtToHurry))/debtToHurry
 }
 

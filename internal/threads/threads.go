@@ -1,0 +1,67 @@
+// Package threads has a process run Go code on as many threads as its load needs, not as its machine has.
+//
+// While a thread is spare, Go wakes it for every goroutine that becomes ready. A request passes
+// through half a dozen goroutines, each with microseconds of work, so the spare thread mostly arrives
+// to find nothing, spins, and sleeps again. A node that one thread can serve is cheaper on one, and no slower.
+package threads
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	period = 50 * time.Millisecond
+	// Threads that are this busy for one period are doubled.
+	full = 0.85
+	// A tick this late has waited behind something long, or for a core.
+	late = 8 * time.Millisecond
+	// Threads are given up only after so many periods, down to where they would be this busy.
+	calmPeriods = 20
+	comfortable = 0.6
+)
+
+// Govern sets GOMAXPROCS until ctx ends, never above what it was.
+func Govern(ctx context.Context) {
+	g := governor{most: runtime.GOMAXPROCS(0)}
+	g.threads = g.most
+	defer runtime.GOMAXPROCS(g.most)
+	for began, spent := time.Now(), cpuTime(); ctx.Err() == nil && g.most > 1; {
+		time.Sleep(period)
+		took, used := time.Since(began), cpuTime()-spent
+		began, spent = began.Add(took), spent+used
+		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
+	}
+}
+
+type governor struct {
+	most, threads int
+	periods       int
+	cores         float64 // summed over the periods
+}
+
+// observe takes the cores that were used in one period, and returns the threads for the next.
+func (g *governor) observe(cores float64, delay time.Duration) int {
+	g.periods, g.cores = g.periods+1, g.cores+cores
+	switch mean := g.cores / float64(g.periods); {
+	case cores > full*float64(g.threads) || delay > late && g.threads <= 2:
+		g.threads = min(2*g.threads, g.most)
+	case g.periods < calmPeriods:
+		return g.threads
+	case mean < 1:
+		g.threads = 1 // which will need about a third less, with nobody to wake
+	default:
+		g.threads = min(g.threads, int(math.Ceil(mean/comfortable)))
+	}
+	g.periods, g.cores = 0, 0
+	return g.threads
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
