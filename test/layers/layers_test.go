@@ -21,14 +21,14 @@ var rows = [][]string{
 	{"history", "snapshot"},
 	{"local", "node"},
 	{"api", "console", "client", "process", "sim"},
-	{"auth", "certs", "clock", "memory", "pace", "core"},
+	{"auth", "certs", "clock", "memory", "threads", "direct", "pace", "core"},
 	{"router"},
 	{"failover", "mirror", "witness"},
 	{"shard"},
 	{"lease"},
 	{"directory"},
 	{"replica", "packing", "call", "admission"},
-	{"ownership", "placement", "machine", "codec", "limits"},
+	{"ownership", "placement", "machine", "codec", "limits", "quiet"},
 	{"proto"},
 }
 
