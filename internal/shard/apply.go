@@ -16,7 +16,7 @@ import (
 type change struct {
 	source
 	shard   *Shard
-	batch   *pebble.Batch
+	staging *staging
 	state   *shardpb.State
 	account *ownership.Account
 	tenants *tenants
@@ -42,7 +42,8 @@ type result struct {
 }
 
 func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
-	c := &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+	staging := stage(b)
+	c := &change{source: *s.source(staging), shard: s, staging: staging, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
 	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
 		if e.Restart != nil {
@@ -54,6 +55,7 @@ func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 		c.announceRestart()
 	}
 	c.finish()
+	c.check(staging.close())
 	c.uncache()
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
@@ -161,9 +163,9 @@ func (c *change) edit(name string) *row {
 	return t.draft
 }
 
-func (c *change) set(key, value []byte)         { c.check(c.batch.Set(key, value, nil)) }
-func (c *change) delete(key []byte)             { c.check(c.batch.Delete(key, nil)) }
-func (c *change) deleteRange(start, end []byte) { c.check(c.batch.DeleteRange(start, end, nil)) }
+func (c *change) set(key, value []byte)         { c.staging.add(key, value, false) }
+func (c *change) delete(key []byte)             { c.staging.add(key, nil, true) }
+func (c *change) deleteRange(start, end []byte) { c.check(c.staging.deleteRange(start, end)) }
 
 // Unwritable returns why a shard takes no writes, or nil if it does.
 func Unwritable(a *ownership.Account) *pb.Error {

@@ -150,7 +150,7 @@ func (s *Shard) Load() error {
 	return nil
 }
 
-func (s *Shard) source(from pebble.Reader) *source {
+func (s *Shard) source(from reader) *source {
 	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
 }
 

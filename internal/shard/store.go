@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"io"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,9 +13,14 @@ import (
 // that a caller can do its work and check once, before anything comes of it.
 type source struct {
 	keys
-	from         pebble.Reader
+	from         reader
 	dictionaries *sync.Map // the shard's, by ID, as they are needed
 	err          error
+}
+
+type reader interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
 }
 
 func (s *source) check(err error) {
