@@ -12,6 +12,8 @@ import (
 const (
 	// sendGap is the least time between two batches to one peer. An idle link sends at once.
 	sendGap = time.Millisecond
+	// The gap widens to this as the node slows down, since it is then short of what packets cost.
+	widestGap = 2 * time.Millisecond
 	// commitWait is how long news of a commit waits for a batch to ride in.
 	commitWait = 1500 * time.Microsecond
 	// batchBytes is the size at which a batch goes without waiting.
@@ -31,7 +33,7 @@ func (p *peer) send(e envelope) {
 		return
 	}
 	h := p.host
-	due := p.sentAt.Add(sendGap)
+	due := p.sentAt.Add(min(max(sendGap, 2*h.turnaround.mean), widestGap))
 	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
 		due = h.m.Now().Add(commitWait)
 	}
