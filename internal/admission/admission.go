@@ -45,10 +45,10 @@ type Control struct {
 	// Live is for the other region's entries as they are written, and Spare for what can wait.
 	Live, Spare *Lane
 
-	m        machine.Machine
-	strained func() bool
-	writes   writes
-	comfort  comfort
+	m          machine.Machine
+	conditions func() Conditions
+	writes     writes
+	comfort    comfort
 
 	window    Cost
 	capacity  float64 // the highest recent throughput, a second
@@ -57,9 +57,15 @@ type Control struct {
 	reviewed  machine.Instant
 }
 
-// New returns a node's admission. strained reports whether the node's store is falling behind.
-func New(m machine.Machine, strained func() bool) *Control {
-	c := &Control{m: m, strained: strained, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed}}
+// Conditions is what admission must be told of its node.
+type Conditions struct {
+	// Strained says that the store is falling behind, and Cut that the link is down.
+	Strained, Cut bool
+}
+
+// New returns a node's admission.
+func New(m machine.Machine, conditions func() Conditions) *Control {
+	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed, otherwise: unnoticed}}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, pace: restingPace}
 	c.writes = writes{control: c, tenants: map[string]*tenant{}}
 	return c
@@ -77,8 +83,9 @@ func (c *Control) finish(cost Cost) {
 	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
 	c.finished, c.reviewed = 0, now
 
-	factor := c.comfort.review(!c.contended && len(c.Spare.line) == 0)
-	if c.contended = false; c.strained() {
+	conditions := c.conditions()
+	factor := c.comfort.review(!c.contended && len(c.Spare.line) == 0, conditions.Cut)
+	if c.contended = false; conditions.Strained {
 		factor = hardestBrake
 	}
 	c.Spare.adjust(factor, elapsed)

@@ -13,10 +13,11 @@ import (
 // node is admission in front of a first-come, first-served pipeline, in simulated time.
 type node struct {
 	*Control
-	world    *sim.World
-	perUnit  time.Duration
-	free     time.Duration // when the pipeline will have done all that it has
-	strained bool
+	world      *sim.World
+	roundTrip  time.Duration
+	perUnit    time.Duration
+	free       time.Duration // when the pipeline will have done all that it has
+	conditions Conditions
 }
 
 const (
@@ -25,15 +26,15 @@ const (
 )
 
 func newNode() *node {
-	n := &node{world: sim.NewWorld(1), perUnit: time.Second / capacity}
-	n.Control = New(n.world.Start("node", machine.Peer{Site: machine.East}, 0), func() bool { return n.strained })
+	n := &node{world: sim.NewWorld(1), roundTrip: roundTrip, perUnit: time.Second / capacity}
+	n.Control = New(n.world.Start("node", machine.Peer{Site: machine.East}, 0), func() Conditions { return n.conditions })
 	return n
 }
 
 func (n *node) work(cost Cost, done func()) {
 	now := n.world.Now()
 	n.free = max(n.free, now) + time.Duration(cost)*n.perUnit
-	n.world.After(n.free-now+n.world.Between(roundTrip/2, roundTrip*3/2), done)
+	n.world.After(n.free-now+n.world.Between(n.roundTrip/2, n.roundTrip*3/2), done)
 }
 
 // traffic is writes that arrive at random, whether or not earlier ones were answered.
@@ -178,7 +179,7 @@ func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 	if n.settle(drain); drain.served() < capacity*95/100 {
 		t.Errorf("an idle node drained %d a second", drain.served())
 	}
-	n.strained = true
+	n.conditions.Strained = true
 	if n.settle(drain); drain.served() < slowestPace*9/10 || drain.served() > slowestPace*11/10 {
 		t.Errorf("a strained node drained %d a second", drain.served())
 	}
@@ -186,5 +187,18 @@ func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 	n.Spare.Owe(backlog)
 	if n.settle(drain); backlog/drain.served() > int(owedWithin.Seconds()*1.1) {
 		t.Errorf("with a large backlog it drained %d a second", drain.served())
+	}
+}
+
+func TestTheQuietOfACutIsNotWhatADrainIsHeldTo(t *testing.T) {
+	n := newNode()
+	n.offer("t", 1000, capacity/10, 1)
+	n.settle()
+	n.conditions.Cut, n.roundTrip = true, roundTrip/2
+	n.settle()
+	n.conditions.Cut, n.roundTrip = false, roundTrip
+	drain := n.drain()
+	if n.settle(drain); drain.served() < capacity/3 {
+		t.Errorf("it drained %d a second", drain.served())
 	}
 }

@@ -24,7 +24,9 @@ const (
 // comfort compares the latency of clients' writes with what it is when nothing waits to be admitted.
 // That takes in whatever slows them: processors, disks, compaction, and both followers.
 type comfort struct {
-	usual time.Duration
+	// What is usual is kept apart for cuts, in which a node has nothing to receive and is faster.
+	usual, otherwise time.Duration
+	cut              bool
 	// Since the last review.
 	writes, unusual, slow int
 }
@@ -43,9 +45,13 @@ func (c *comfort) observe(latency time.Duration) {
 //
 // What is usual is learned by the same rule as the pace, only more slowly. So it is the bound at
 // which a node's everyday stalls would just hold the pace steady, and they are not blamed on a drain.
-func (c *comfort) review(calm bool) float64 {
+func (c *comfort) review(calm, cut bool) float64 {
 	was := *c
-	*c = comfort{usual: was.usual}
+	c.writes, c.unusual, c.slow, c.cut = 0, 0, 0, cut
+	if cut != was.cut {
+		c.usual, c.otherwise = c.otherwise, c.usual
+		return 1
+	}
 	if was.writes == 0 {
 		return unwatchedRise
 	}

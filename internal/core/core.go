@@ -66,7 +66,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	l := lease.New(m, d, lease.Config{Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
-	control := admission.New(m, func() bool { return host.Pressure().Strained })
+	control := admission.New(m, func() admission.Conditions {
+		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp}
+	})
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 	})
