@@ -30,7 +30,7 @@ type benchOutput struct{ report, raw string }
 
 func benchCommand() *cobra.Command {
 	var f benchFlags
-	cmd := &cobra.Command{
+	command := &cobra.Command{
 		Use:   "bench --cluster FILE --workload FILE",
 		Short: "Run a workload against a cluster, and check every answer",
 		Long: `Bench loads whatever of a workload's data is missing, runs its phases open-loop, and then reads
@@ -43,9 +43,9 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
   homeport bench --cluster cluster.json --workload peak.json --part $i/4 --start-at $T --raw part$i.json
   homeport bench merge part*.json`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
 	}
-	flags := cmd.Flags()
+	flags := command.Flags()
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json that says where the nodes are")
 	flags.StringVar(&f.workload, "workload", "", "the workload file")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates and move counts")
@@ -54,18 +54,18 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
 	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")
 	flags.DurationVar(&f.patience, "patience", 15*time.Minute, "how long the cluster may take to come to rest and be audited")
-	f.output.addFlags(cmd)
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("cluster"), cmd.MarkFlagRequired("workload")))
-	cmd.AddCommand(benchMergeCommand(), benchPlotCommand())
-	return cmd
+	f.output.addFlags(command)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster"), command.MarkFlagRequired("workload")))
+	command.AddCommand(benchMergeCommand(), benchPlotCommand())
+	return command
 }
 
-func (f *benchFlags) run(cmd *cobra.Command) error {
+func (f *benchFlags) run(command *cobra.Command) error {
 	config, err := f.config()
 	if err != nil {
 		return err
 	}
-	config.Progress = cmd.ErrOrStderr()
+	config.Progress = command.ErrOrStderr()
 	disconnect, err := config.Connect(f.cluster, f.externalFaults || f.loadOnly)
 	if err != nil {
 		return err
@@ -75,13 +75,13 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 		debug.SetGCPercent(300) // little of what it allocates lives long
 	}
 	if f.loadOnly {
-		return bench.Load(cmd.Context(), config)
+		return bench.Load(command.Context(), config)
 	}
-	raw, err := bench.Run(cmd.Context(), config)
+	raw, err := bench.Run(command.Context(), config)
 	if err != nil {
 		return err
 	}
-	return f.output.deliver(cmd, raw)
+	return f.output.deliver(command, raw)
 }
 
 func (f *benchFlags) config() (bench.Config, error) {
@@ -114,12 +114,12 @@ func (f *benchFlags) config() (bench.Config, error) {
 	return c, nil
 }
 
-func (o *benchOutput) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.report, "json", "", "write the report to this file")
-	cmd.Flags().StringVar(&o.raw, "raw", "", "write the raw results, for merge and plot, to this file (compressed if it ends in .gz)")
+func (o *benchOutput) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.report, "json", "", "write the report to this file")
+	command.Flags().StringVar(&o.raw, "raw", "", "write the raw results, for merge and plot, to this file (compressed if it ends in .gz)")
 }
 
-func (o *benchOutput) deliver(cmd *cobra.Command, raw *results.Raw) error {
+func (o *benchOutput) deliver(command *cobra.Command, raw *results.Raw) error {
 	var errs []error
 	if o.raw != "" {
 		errs = append(errs, raw.Save(o.raw))
@@ -129,27 +129,27 @@ func (o *benchOutput) deliver(cmd *cobra.Command, raw *results.Raw) error {
 		content, err := json.MarshalIndent(report, "", "  ")
 		errs = append(errs, err, os.WriteFile(o.report, append(content, '\n'), 0o644))
 	}
-	report.Summarize(cmd.OutOrStdout())
+	report.Summarize(command.OutOrStdout())
 	return errors.Join(append(errs, raw.Verdict.Err())...)
 }
 
 func benchMergeCommand() *cobra.Command {
 	var output benchOutput
-	cmd := &cobra.Command{
+	command := &cobra.Command{
 		Use:     "merge RAW...",
 		Short:   "Add up the parts of a run, and report on it",
 		Example: "  homeport bench merge part*.json --json report.json --raw run.json.gz",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
+		RunE: func(command *cobra.Command, paths []string) error {
 			raw, err := mergeRaw(paths)
 			if err != nil {
 				return err
 			}
-			return output.deliver(cmd, raw)
+			return output.deliver(command, raw)
 		},
 	}
-	output.addFlags(cmd)
-	return cmd
+	output.addFlags(command)
+	return command
 }
 
 func benchPlotCommand() *cobra.Command {
@@ -158,12 +158,12 @@ func benchPlotCommand() *cobra.Command {
 		Short:   "Draw a run's latency, lag and traffic as SVG",
 		Example: "  homeport bench plot run.json.gz > run.svg",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
+		RunE: func(command *cobra.Command, paths []string) error {
 			raw, err := mergeRaw(paths)
 			if err != nil {
 				return err
 			}
-			_, err = cmd.OutOrStdout().Write(raw.Plot())
+			_, err = command.OutOrStdout().Write(raw.Plot())
 			return err
 		},
 	}

@@ -13,7 +13,7 @@ import (
 
 func checkCommand() *cobra.Command {
 	var tenant string
-	cmd := &cobra.Command{
+	command := &cobra.Command{
 		Use:   "check HISTORY",
 		Short: "Judge a recorded history against the promises",
 		Long: `Check judges a record of what clients sent and got back against each of the promises P1 to P6,
@@ -21,7 +21,7 @@ and prints the least evidence for each violation. "homeport record" makes such a
 		Example: `  homeport check history.jsonl
   homeport check history.jsonl --show shop-3    # every call to one tenant, and every fault`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {
 				return err
@@ -31,14 +31,14 @@ and prints the least evidence for each violation. "homeport record" makes such a
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			if cmd.Flags().Changed("show") {
-				return h.Show(cmd.OutOrStdout(), tenant)
+			if command.Flags().Changed("show") {
+				return h.Show(command.OutOrStdout(), tenant)
 			}
-			return printVerdict(cmd.OutOrStdout(), history.Check(h))
+			return printVerdict(command.OutOrStdout(), history.Check(h))
 		},
 	}
-	cmd.Flags().StringVar(&tenant, "show", "", `instead of judging, list this tenant's calls ("" for the calls that name none)`)
-	return cmd
+	command.Flags().StringVar(&tenant, "show", "", `instead of judging, list this tenant's calls ("" for the calls that name none)`)
+	return command
 }
 
 func printVerdict(out io.Writer, report *history.Report) error {

@@ -42,20 +42,6 @@ failover if need be, and the write is made at most once.`,
 	})
 }
 
-func deleteCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:               "delete TENANT KEY",
-		Short:             "Delete a record, and print the write's token",
-		Example:           "  homeport delete acme order-1",
-		Args:              cobra.ExactArgs(2),
-		ValidArgsFunction: completeTenant,
-	}
-	options := writeFlags(command)
-	return remote(command, func(s *session, args []string) error {
-		return s.saved(s.client.Delete(s.ctx, args[0], args[1], options()...))
-	})
-}
-
 // writeFlags adds the flags of every write, and returns what reads them.
 func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	flags := command.Flags()

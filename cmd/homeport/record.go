@@ -26,7 +26,7 @@ type recording struct {
 
 func recordCommand() *cobra.Command {
 	r := recording{load: recorder.Load{Reconcile: true}}
-	cmd := &cobra.Command{
+	command := &cobra.Command{
 		Use:   "record HISTORY",
 		Short: "Load a cluster while you break it, and judge what its clients saw",
 		Long: `Record creates tenants of its own in a running cluster and sends them contended writes, retries
@@ -38,9 +38,11 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 		Example: `  homeport record history.jsonl --cluster cluster.json --for 5m
   homeport record history.jsonl --cluster cluster.json --lost-disks east`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return r.run(cmd.Context(), cmd.OutOrStdout(), args[0]) },
+		RunE: func(command *cobra.Command, args []string) error {
+			return r.run(command.Context(), command.OutOrStdout(), args[0])
+		},
 	}
-	flags := cmd.Flags()
+	flags := command.Flags()
 	flags.StringVar(&r.cluster, "cluster", "cluster.json", "the file that says where the nodes are")
 	flags.DurationVar(&r.duration, "for", time.Minute, "how long to send load")
 	flags.DurationVar(&r.recovery, "recovery", 3*time.Minute, "how long the cluster then has to recover")
@@ -48,7 +50,7 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 	flags.IntVar(&r.load.Tenants, "tenants", 64, "tenants to start with")
 	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil, "regions in which you will destroy most copies of a shard; reported losses there are then allowed")
 	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
-	return cmd
+	return command
 }
 
 func (r *recording) run(ctx context.Context, out io.Writer, path string) error {

@@ -24,45 +24,20 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 		SilenceErrors: true,
 	}
 
-	group(root, "Run a cluster:", []*cobra.Command{
-		localCommand(),
-		nodeCommand(),
-		witnessCommand(),
-		certsCommand(),
-	})
+	group(root, "Run a cluster:",
+		localCommand(), nodeCommand(), witnessCommand(), certsCommand())
 
-	group(root, "Operate it:", []*cobra.Command{
-		statusCommand(),
-		tenantCommand(),
-		moveCommand(),
-		failoverCommand(),
-		failbackCommand(),
-		vouchCommand(),
-		operationsCommand(),
-		takeoversCommand(),
-		strandedCommand(),
-		verifyCommand(),
-		credentialCommand(),
-		auditCommand(),
-		backupCommand(),
-		restoreCommand(),
-	})
+	group(root, "Operate it:",
+		statusCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
+		vouchCommand(), operationsCommand(), takeoversCommand(), strandedCommand(), verifyCommand(),
+		credentialCommand(), auditCommand(), backupCommand(), restoreCommand())
 
-	group(root, "Read and write:", []*cobra.Command{
-		getCommand(),
-		putCommand(),
-		deleteCommand(),
-		listCommand(),
-		logCommand(),
-		importCommand(),
-		exportCommand(),
-	})
+	group(root, "Read and write:",
+		getCommand(), putCommand(), deleteCommand(), listCommand(), logCommand(),
+		importCommand(), exportCommand())
 
-	group(root, "Measure and check it:", []*cobra.Command{
-		benchCommand(),
-		recordCommand(),
-		checkCommand(),
-	})
+	group(root, "Measure and check it:",
+		benchCommand(), recordCommand(), checkCommand())
 	root.InitDefaultCompletionCmd()
 	completion, _, _ := root.Find([]string{"completion"})
 	completion.Example = "  source <(homeport completion bash)"
@@ -90,7 +65,7 @@ func parent(command *cobra.Command, children ...*cobra.Command) *cobra.Command {
 }
 
 // group lists commands under a heading in the root's help.
-func group(root *cobra.Command, title string, commands []*cobra.Command) {
+func group(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title})
 	for _, command := range commands {
 		command.GroupID = title
