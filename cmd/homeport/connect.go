@@ -118,16 +118,6 @@ func knock(ctx context.Context, addresses []string) (err error) {
 	return err
 }
 
-// pause reports false if the command was interrupted meanwhile.
-func (s *session) pause(d time.Duration) bool {
-	select {
-	case <-s.ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // answer is what one region said, or why it did not.
 type answer[T any] struct {
 	region pb.Region

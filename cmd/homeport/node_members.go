@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -162,7 +163,7 @@ func awaitEmpty(s *session, c *client.Client, names []string, outcome string) er
 			s.note("copies left to move: %d", left)
 		}
 		shown = left
-		if !s.pause(time.Second) {
+		if !clock.Sleep(s.ctx, time.Second) {
 			return errors.New("stopped waiting; the region goes on moving the copies")
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -49,7 +50,7 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 	id, progress := o.Id, s.progress()
 	for o.State == "running" {
 		progress("%s of %s  %s", number(o.Done), count(o.Total, "tenant"), o.Detail)
-		s.pause(100 * time.Millisecond)
+		clock.Sleep(s.ctx, 100*time.Millisecond)
 		if o, err = s.client.In(region).Operation(s.ctx, id); err != nil {
 			return nil, fmt.Errorf("stopped following operation %s: %w\nIt goes on, and `homeport operations` shows it", id, err)
 		}

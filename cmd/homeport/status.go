@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -37,7 +38,7 @@ events that it has yet to send. The command fails only if no region answers.`,
 		}
 		deadline, progress := time.Now().Add(*wait), s.progress()
 		regions := statuses(askEach(s, ask))
-		for !regions.well() && time.Now().Before(deadline) && s.pause(250*time.Millisecond) {
+		for !regions.well() && time.Now().Before(deadline) && clock.Sleep(s.ctx, 250*time.Millisecond) {
 			progress("%s", regions.headline())
 			regions = askEach(s, ask)
 		}

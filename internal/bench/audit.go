@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
 	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -62,7 +63,7 @@ func (r *run) audit(ctx context.Context) error {
 
 func (r *run) await(ctx context.Context, what string, done func() bool) error {
 	for told := time.Now(); !done(); {
-		if !sleep(ctx, statusGap) {
+		if !clock.Sleep(ctx, statusGap) {
 			return fmt.Errorf("waited in vain %s (%s)", what, r.describeRegions())
 		}
 		if time.Since(told) > progressGap {
@@ -115,7 +116,7 @@ func (r *run) agreedEnd(ctx context.Context, t *tenant) (oracle.Position, string
 		if end == other && (end.Compare(acknowledged) >= 0 || time.Now().After(lagging)) {
 			return end, east.Token, nil
 		}
-		if !sleep(ctx, statusGap) {
+		if !clock.Sleep(ctx, statusGap) {
 			return end, "", fmt.Errorf("east ends at %v and west at %v", end, other)
 		}
 	}
@@ -197,7 +198,7 @@ func (r *run) compareDigests(ctx context.Context) error {
 		if east.GetDigest() == west.GetDigest() && east.GetRecords() == west.GetRecords() && east.GetTenants() == west.GetTenants() {
 			return nil
 		}
-		if try == 4 || !sleep(ctx, time.Duration(try*try)*statusGap*time.Duration(r.Parts)) {
+		if try == 4 || !clock.Sleep(ctx, time.Duration(try*try)*statusGap*time.Duration(r.Parts)) {
 			return fmt.Errorf("the digests differ: east has {%v} and west {%v}", east, west)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -59,7 +60,7 @@ func (r *run) awaitVisible(ctx context.Context, w freshWrite) bool {
 		case result.Err == nil || result.Err.Code == pb.Code_CODE_NOT_FOUND:
 			rd.checkGet(result)
 			return true
-		case !result.Err.Code.Passing() || !sleep(ctx, 10*time.Millisecond):
+		case !result.Err.Code.Passing() || !clock.Sleep(ctx, 10*time.Millisecond):
 			return false
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/bench/oracle"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -46,7 +47,7 @@ func (r *run) load(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(loadBytes/commitBytes/r.Parts, 4), 1024))
 	go func() {
-		for sleep(ctx, progressGap) {
+		for clock.Sleep(ctx, progressGap) {
 			tell()
 		}
 	}()
@@ -145,7 +146,7 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 	for unheardOf := time.Now().Add(10 * time.Second); ; {
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_List{List: list}})
 		// A tenant with no records has no token of a write to wait for.
-		if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) && time.Now().Before(unheardOf) && sleep(ctx, 20*time.Millisecond) {
+		if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) && time.Now().Before(unheardOf) && clock.Sleep(ctx, 20*time.Millisecond) {
 			continue
 		}
 		if page := response.GetList(); err != nil || len(page.GetItems()) > 0 || page.GetNext() == "" {

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -37,7 +38,7 @@ func (r *run) order(ctx context.Context, e workload.Event, index int) {
 			err = r.move(ctx, &outcome)
 		}
 		refusal, refused := errors.AsType[*pb.Error](err)
-		if !refused || !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !sleep(ctx, time.Second) {
+		if !refused || !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !clock.Sleep(ctx, time.Second) {
 			break
 		}
 	}
@@ -119,7 +120,7 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 	}
 	operation := result.Response.GetOperation()
 	for operation.GetState() == "running" {
-		sleep(ctx, operationGap)
+		clock.Sleep(ctx, operationGap)
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}}})
 		if err != nil {
 			return fmt.Errorf("operation %s: %s", operation.Id, err.Error()) // unwrapped, it would pass for a refusal of the order
@@ -148,7 +149,7 @@ func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) fun
 			pulsing.Go(func() { r.pulse(ctx, over, t, to, pauses) })
 		}
 	}
-	sleep(ctx, 4*pulseGap) // for a first write under the old owner
+	clock.Sleep(ctx, 4*pulseGap) // for a first write under the old owner
 	return func() results.Tally {
 		end()
 		pulsing.Wait()
@@ -165,7 +166,7 @@ func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) fun
 // the old one last did. That is the pause as a buyer sees it, with up to a pulseGap more.
 func (r *run) pulse(ctx, over context.Context, t *tenant, to pb.Region, pauses chan<- time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(r.id), t.seal))
-	for last, final := r.now(), false; !final; sleep(ctx, pulseGap) {
+	for last, final := r.now(), false; !final; clock.Sleep(ctx, pulseGap) {
 		final = over.Err() != nil
 		w := &write{sendings: 1}
 		t.mu.Lock()

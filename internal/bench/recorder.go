@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/clock"
 )
 
 // outcome is how an operation ended.
@@ -163,7 +164,7 @@ func (rec *recorder) close() []results.Second {
 // collect runs the recorder, and tells how the last few seconds went.
 func (r *run) collect(ctx context.Context) {
 	rec, told, sealed := r.recorder, 0, 0
-	for sleep(ctx, gatherGap) {
+	for clock.Sleep(ctx, gatherGap) {
 		rec.gather()
 		// A second is left open for one more, by when nearly all of its answers have come.
 		if done := rec.secondOf(r.now() - time.Second); done > sealed {

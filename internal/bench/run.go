@@ -26,6 +26,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -169,15 +170,8 @@ func (r *run) now() time.Duration { return time.Since(r.zero) }
 func (r *run) length() time.Duration { return r.Workload.Start(len(r.Workload.Phases)) }
 
 // sleepUntil reports whether that time of the run came before the context ended.
-func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return clock.Sleep(ctx, at-r.now())
 }
 
 // ask makes one call in a region and waits for it, with the target's own retries.
@@ -204,7 +198,7 @@ func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request)
 		if result.Err == nil {
 			return result.Response, nil
 		}
-		if !result.Err.Code.Passing() || time.Now().After(deadline) || !sleep(ctx, 200*time.Millisecond) {
+		if !result.Err.Code.Passing() || time.Now().After(deadline) || !clock.Sleep(ctx, 200*time.Millisecond) {
 			return nil, result.Err
 		}
 	}

@@ -1,5 +1,6 @@
-// Package clock gives real processes two things that package time does not: a clock that runs
-// through suspension, which leases need, and an alarm finer than a millisecond, which batching needs.
+// Package clock gives real processes what package time does not: a clock that runs through
+// suspension, which leases need; an alarm finer than a millisecond, which batching needs; and a
+// sleep that a context can end.
 package clock
 
 import (

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -173,9 +174,9 @@ func (r *route) connect() *connection {
 	t.failed(r.peer.Address, err)
 	// If the dials crossed, the peer's is about to arrive. If not, there is no hurry to fail again.
 	if _, refused := errors.AsType[refusal](err); refused || errors.Is(err, errCrossed) {
-		sleep(ctx, dialRound)
+		clock.Sleep(ctx, dialRound)
 	} else {
-		sleep(ctx, dialGap)
+		clock.Sleep(ctx, dialGap)
 	}
 	return r.current()
 }

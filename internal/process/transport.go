@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -153,7 +154,7 @@ func (t *transport) complain(message, peer string, err error) {
 }
 
 func (t *transport) closeIdle() {
-	for sleep(t.ctx, idlePeriod) {
+	for clock.Sleep(t.ctx, idlePeriod) {
 		t.closeUnused()
 	}
 }
@@ -180,14 +181,4 @@ func (t *transport) stop() {
 	}
 	t.cancel()
 	t.running.Wait()
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

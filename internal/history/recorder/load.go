@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/history/workload"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -79,7 +80,7 @@ func (b *buyers) offer(ctx context.Context, region pb.Region, gap time.Duration)
 	for i := range slots {
 		slots[i] = make(chan struct{}, inFlightPerNode)
 	}
-	for sleep(ctx, rand.N(2*gap+1)) {
+	for clock.Sleep(ctx, rand.N(2*gap+1)) {
 		for range 1 + rand.N(2*burst-1) {
 			i := rand.N(len(nodes))
 			select {
@@ -101,20 +102,10 @@ func (b *buyers) buy(region pb.Region, node local.Node) {
 	b.marketMu.Unlock()
 }
 
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // poll tries until it succeeds or the context ends, and returns the last error.
 func poll(ctx context.Context, try func() error) error {
 	for {
-		if err := try(); err == nil || !sleep(ctx, 200*time.Millisecond) {
+		if err := try(); err == nil || !clock.Sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}
