@@ -80,7 +80,9 @@ func (c *change) takeOver(term ownership.Term, reason string) {
 	a := c.account
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
-	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || term.Number() > ownership.Term(a.Term).Number()+1
+	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used.
+	missed := c.missedTerms(term)
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
 	if !a.CutOpen() {
 		a.Cut = a.Inbox.End
 	}
@@ -90,10 +92,19 @@ func (c *change) takeOver(term ownership.Term, reason string) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut}
 	for _, name := range c.tenants.names() {
 		if t := c.tenants.current(name); t.owner != c.here || wasDeposed {
-			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch, c.here)))
+			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch+missed, c.here)))
 		}
 	}
 	c.append(e)
+}
+
+// missedTerms counts the directory's terms between the last takeover that was applied here and a new one.
+func (c *change) missedTerms(term ownership.Term) uint64 {
+	last := ownership.FirstTerm
+	if n := len(c.state.Takeovers); n > 0 {
+		last = ownership.Term(c.state.Takeovers[n-1].Term)
+	}
+	return max(term.Number(), last.Number()+1) - last.Number() - 1
 }
 
 func (c *change) forgetTakeover(term uint64) {
