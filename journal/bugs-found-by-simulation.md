@@ -20,6 +20,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 | 82, 216, 480 | A restarted node passed a read to a replaced leader, and showed less than before. A test on real processes found it in the same minutes. | Such a read is a quorum read. |
 | 6829 | **A far write was queued through a cut.** It expired on the link, but not on its way to its own shard's leader, where a partition held it until after the heal. We had seen this in seed 152 and blamed the simulator alone. | That hop has an expiry too, on the receiver's clock. |
 | 7159 | A ruler lost its disks, learned that it ruled, and took over again in the same term. Its lost tokens read as not yet arrived. | A re-seeded shard takes the next round of the term. |
+| 7742 | The mend of 793 raised epochs by one step, and a rival that had missed it then took over below them. | A takeover goes one epoch further for each term that its records lack. |
 | 88 | A region that was not the owner refused a repeat for its stale epoch, without knowing that the owner had applied its key. | A write with a key is judged only by the owner. |
 | 117, 581 | A restart entry took its time from the command before it in the batch, so copies differed. | It has none. |
 | 113, 153 | A hello that left before a re-seed ended started it again, five times a second for 25 s. | Ask whether the inbox has the salvage's entry, which stays true. |
@@ -31,6 +32,8 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
   disk was lost. The simulator allows it only with a tiny budget, for a region that ruled, and with a loss window.
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`. If its
   very incarnation was forgotten it says `not_caught_up`, until the log has grown past it.
+- A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
+  first, the witness confirms it and both write (seeds 7995, 8837). The simulator counts the word as false from that return.
 - A shard whose ruler dies for good in the middle of its re-seed has nothing to go on with. The simulator always brings the ruler back.
 
 ## In the judges
@@ -55,3 +58,9 @@ We guessed that too few faults struck a write in flight, and put a burst of requ
 The cause was the simulator's: a machine that resumed ran its overdue timers first, so the write's own time limit always
 refused it. Now messages may come first, and 1 seed of 300 catches it. At these rates, the 20 seeds of `make test` are a
 smoke test; run thousands before trusting a change to the protocol.
+
+## How far it has run
+
+Seeds 1 to 10,000 have each been run, but across several commits, with mends in between. In the last pass over them 9
+failed, and all 9 are above. That is about one in a thousand, so new seeds should be expected to find more. A clean
+run of 10,000 on one commit is still to do.

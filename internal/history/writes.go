@@ -59,7 +59,7 @@ func (t *tenant) checkOnce(in *intent, sharing []*intent) {
 	}
 	for _, call := range in.attempts {
 		judged := call.Code() == pb.Code_CODE_PRECONDITION_FAILED || call.Code() == pb.Code_CODE_STALE_EPOCH
-		if judged && call.Start > first.End && t.during(FalseWord, call.Start, call.End) == nil && t.during(LostDisks, call.Start, call.End) == nil {
+		if judged && call.Start > first.End && !t.rivalMayFollow(call.Start) && t.during(LostDisks, call.Start, call.End) == nil {
 			t.violate(ruleOnce, "a repeat was judged afresh", first, call)
 		}
 	}

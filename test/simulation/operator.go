@@ -75,7 +75,8 @@ func (f *fault) disaster() {
 			stop(p)
 		}
 		f.lasts = takesEffect
-		if !f.reinstated(f.region.Other()) {
+		rivals := !f.reinstated(f.region.Other())
+		if rivals {
 			f.noteLasting(history.Rivals, f.region)
 		}
 		down := f.note("down", f.region.Name())
@@ -91,6 +92,11 @@ func (f *fault) disaster() {
 			}
 			f.later(takesEffect, func() {
 				down.End = f.world.Now()
+				if rivals && !f.twoSites {
+					// The witness may still hold this region's vote and confirm it, so the word must hold
+					// until the witness or this region has heard of the new reign.
+					f.noteLasting(history.FalseWord, f.region)
+				}
 				for _, p := range nodes {
 					restart(p)
 				}
