@@ -2,12 +2,15 @@
 //
 // Whatever has been proposed is first come, first served, on three machines, and shares their loops
 // and syncs with pulses and leases. So work waits here instead, where it can still be put in a fair
-// order, or refused. There are three lanes, each with a window of what it may have under way:
+// order, or refused. There are four lanes, each with a window of what it may have under way:
 //
-//   - Clients' writes, of tenants that have little under way. Tenants take turns (writes.go).
+//   - Clients' writes, within each tenant's allowance. Tenants take turns (writes.go).
+//   - What a tenant sends beyond its allowance.
 //   - What the other region's clients are writing now.
-//   - Spare capacity: catch-up, re-seeds, undo, and what a tenant sends beyond its allowance. This
-//     lane also has a pace, which follows the latency of the first (comfort.go).
+//   - What can wait: catch-up, re-seeds, undo and moves.
+//
+// The second and the last use spare capacity. Each has a pace, which follows the latency of the
+// first (comfort.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
@@ -67,7 +70,7 @@ type Conditions struct {
 func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed, otherwise: unnoticed}}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, pace: restingPace}
-	c.writes = writes{control: c, tenants: map[string]*tenant{}}
+	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: &Lane{control: c, pace: restingPace}}
 	return c
 }
 
@@ -84,9 +87,10 @@ func (c *Control) finish(cost Cost) {
 	c.finished, c.reviewed = 0, now
 
 	conditions := c.conditions()
-	factor := c.comfort.review(!c.contended && len(c.Spare.line) == 0, conditions.Cut)
+	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)
 	if c.contended = false; conditions.Strained {
 		factor = hardestBrake
 	}
 	c.Spare.adjust(factor, elapsed)
+	c.writes.excess.adjust(factor, elapsed)
 }

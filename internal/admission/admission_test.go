@@ -202,3 +202,13 @@ func TestTheQuietOfACutIsNotWhatADrainIsHeldTo(t *testing.T) {
 		t.Errorf("it drained %d a second", drain.served())
 	}
 }
+
+func TestALargeWriteDoesNotWaitBehindADrain(t *testing.T) {
+	n := newNode()
+	n.conditions.Strained = true
+	n.drain()
+	large := n.offer("t", 10, 5, 2*allowance)
+	if n.settle(large); large.shed > 0 || large.p99() > patience/4 {
+		t.Errorf("their p99 was %v, and %d were shed", large.p99(), large.shed)
+	}
+}

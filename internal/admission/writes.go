@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// allowance is what a tenant may have under way without drawing on spare capacity.
+	// allowance is what a tenant may have under way without waiting for spare capacity.
 	allowance = 48
 	// A write waits for up to patience, which rides out a stall. But a line that has not emptied for
 	// that long is an overload, which waiting does not cure, and then a write waits for shortPatience.
@@ -32,7 +32,7 @@ type Pass struct {
 	writes *writes
 	tenant *tenant
 	cost   Cost
-	spare  bool
+	excess bool
 	// asked is set if the write is one by which comfort is judged.
 	asked machine.Instant
 }
@@ -44,6 +44,7 @@ type writes struct {
 	tenants map[string]*tenant // with anything waiting or under way
 	line    []*tenant          // whose next write fits their allowance
 	flying  Cost
+	excess  *Lane // for the other tenants
 
 	standing machine.Instant // since when the line has not been empty, or zero
 	serving  bool
@@ -51,10 +52,10 @@ type writes struct {
 }
 
 type tenant struct {
-	name            string
-	waiting         []waiter
-	allowed, spare  Cost // under way
-	inLine, inSpare bool
+	name             string
+	waiting          []waiter
+	allowed, excess  Cost // under way
+	inLine, inExcess bool
 }
 
 type waiter struct {
@@ -86,9 +87,9 @@ func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer
 // End gives the place back. Only the latency of commits is watched.
 func (p Pass) End(committed bool) {
 	w, t, c := p.writes, p.tenant, p.writes.control
-	if p.spare {
-		t.spare -= p.cost
-		c.Spare.End(p.cost)
+	if p.excess {
+		t.excess -= p.cost
+		w.excess.End(p.cost)
 	} else {
 		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
 		if committed && p.asked != 0 {
@@ -106,16 +107,16 @@ func (t *tenant) fits() bool { return len(t.waiting) > 0 && t.allowed+t.waiting[
 func (w *writes) place(t *tenant) {
 	switch {
 	case len(t.waiting) == 0:
-		if t.allowed+t.spare == 0 && w.tenants[t.name] == t {
+		if t.allowed+t.excess == 0 && w.tenants[t.name] == t {
 			delete(w.tenants, t.name)
 		}
 	case t.fits():
 		if !t.inLine {
 			t.inLine, w.line = true, append(w.line, t)
 		}
-	case !t.inSpare:
-		t.inSpare = true
-		w.control.Spare.Await(func() { w.serveSpare(t) })
+	case !t.inExcess:
+		t.inExcess = true
+		w.excess.Await(func() { w.serveExcess(t) })
 	}
 }
 
@@ -142,20 +143,20 @@ func (w *writes) serve() {
 func (w *writes) admit(t *tenant, next waiter) {
 	pass := Pass{writes: w, tenant: t, cost: next.cost}
 	// A tenant that floods or imports must not be protected from itself.
-	if !t.inSpare && t.spare == 0 && t.allowed+next.cost <= allowance/4 {
+	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
 		pass.asked = next.asked
 	}
 	t.allowed, w.flying = t.allowed+next.cost, w.flying+next.cost
 	next.Admit(pass)
 }
 
-func (w *writes) serveSpare(t *tenant) {
+func (w *writes) serveExcess(t *tenant) {
 	w.shedLate(t)
-	if t.inSpare = false; len(t.waiting) > 0 && !t.fits() {
+	if t.inExcess = false; len(t.waiting) > 0 && !t.fits() {
 		next := pop(&t.waiting)
-		t.spare += next.cost
-		w.control.Spare.Begin(next.cost)
-		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, spare: true})
+		t.excess += next.cost
+		w.excess.Begin(next.cost)
+		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, excess: true})
 	}
 	w.place(t)
 	w.serve()
