@@ -12,7 +12,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// An operation's kinds and states, as the contract spells them.
+// An operation's kinds and states, as the API spells them.
 const (
 	kindMove     = "move"
 	kindFailback = "failback"

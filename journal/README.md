@@ -1,0 +1,41 @@
+# The journal
+
+Why Homeport is as it is: each problem, the options, their numbers, and what we got wrong. An entry
+describes the day it was written; [docs/](../docs) says what is true now. *The starting design* is the
+sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/peak.json).
+
+## The protocol
+
+- [Mirroring a log](log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge
+- [Leases and fencing tokens](leases-and-fencing.md): why an epoch alone cannot stop a stale region
+- [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
+- [A takeover in six seconds](takeover-timing.md): overlapping the silence with the wait for a lease's end
+- [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
+- [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
+- [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
+
+## Speed and size
+
+- [The loop and the transport](transport.md): fine timers, who writes to the socket, and resuming after a cut
+- [The Raft log](raft-log.md): in Pebble, or on its own
+- [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
+- [Cells of three](placement-in-cells.md): placing shards so that a node has two peers
+- [What a node pays for size](what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000
+- [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
+- [The client](client-and-packets.md): few packets, and no timer for each call
+
+## Interfaces
+
+- [HTTP without re-encoding](http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
+- [The console](the-console.md): showing the other region without needing it, and no framework
+- [A cluster on one machine](local-cluster.md): a link that can be cut without root, and no process left behind
+
+## How we know
+
+- [Checking a history](checking-histories.md): judging answers when writes can be taken back
+- [Checking every answer](checking-every-answer.md): the load generator's oracle, at 325,000 a second
+- [What the models found](what-the-models-found.md): seven small models, and a mutant for each rule
+- [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
+- [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
+- [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
+- [A fair PostgreSQL](postgresql-peer.md): how the system that we compare with is set up
