@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,11 +50,10 @@ func (c Cluster) Import(ctx context.Context, r io.Reader) (Totals, error) {
 	for _, lane := range lanes {
 		close(lane)
 	}
-	err = errors.Join(err, working.Wait())
+	err = cmp.Or(working.Wait(), err)
 	return done.totals, err
 }
 
-// errStopped never hides the reason, which whoever stopped taking batches returns beside it.
 var errStopped = errors.New("stopped before the end of the input")
 
 func split(r io.Reader, take func(*batch) bool) error {
@@ -66,7 +66,7 @@ func split(r io.Reader, take func(*batch) bool) error {
 	}
 	for l, err := range lines(r) {
 		if err != nil {
-			return errors.Join(err, flush())
+			return cmp.Or(flush(), err)
 		}
 		if b == nil || b.tenant != l.Tenant || l.Key == "" || b.full() {
 			if err := flush(); err != nil {

@@ -2,8 +2,8 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,7 +37,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 		}
 		return ctx.Err() == nil
 	})
-	err = errors.Join(err, working.Wait())
+	err = cmp.Or(working.Wait(), err)
 	return done.totals, err
 }
 

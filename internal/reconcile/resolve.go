@@ -56,14 +56,15 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 	working.SetLimit(tenantsAtOnce)
 	for tenant, ids := range c {
 		working.Go(func() error {
+			// Either region would do, but the other would add a round trip to each write in turn.
+			known, _ := cluster.Tenant(inner, tenant)
 			for _, id := range ids {
-				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay}
-				response, err := cluster.Do(inner, &pb.Request{Body: &pb.Request_Resolve{Resolve: request}})
+				w, err := resolve(inner, cluster, known.GetOwner(), &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay})
 				if err != nil && !aboutTheWrite(err) {
 					return fmt.Errorf("stopped at tenant %s: %w", tenant, err)
 				}
 				mu.Lock()
-				tally.add(id, response.GetResolved(), err)
+				tally.add(id, w, err)
 				done++
 				progress(done)
 				mu.Unlock()
@@ -73,6 +74,19 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 	}
 	err := working.Wait()
 	return tally, err
+}
+
+func resolve(ctx context.Context, cluster *client.Client, owner pb.Region, request *pb.ResolveRequest) (*pb.StrandedWrite, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ended := make(chan client.Result, 1)
+	cluster.Send(client.Call{Request: &pb.Request{Body: &pb.Request_Resolve{Resolve: request}}, Prefer: owner, Done: func(r client.Result) { ended <- r }})
+	result := <-ended
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	return result.Response.GetResolved(), nil
 }
 
 func aboutTheWrite(err error) bool {

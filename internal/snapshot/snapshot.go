@@ -80,8 +80,12 @@ func (r *Reader) Take(ctx context.Context, tenant, after string) (s *Snapshot, e
 func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (*Snapshot, error) {
 	for pause := 10 * time.Millisecond; pause < 10*time.Second; pause *= 2 {
 		s, err := r.Take(ctx, t.Name, "")
-		if err != nil || s.Epoch > t.Epoch || s.Epoch == t.Epoch && s.Seq >= t.Seq {
-			return s, err
+		switch {
+		case errors.Is(err, client.ErrTenantNotFound): // the other region has just created it
+		case err != nil:
+			return nil, err
+		case s.Epoch > t.Epoch || s.Epoch == t.Epoch && s.Seq >= t.Seq:
+			return s, nil
 		}
 		time.Sleep(pause) // the copy that answered is a moment behind
 	}
