@@ -70,6 +70,8 @@ func (c *Cache) open(in realm, key []byte) spot {
 
 func (s spot) close() { s.mu.Unlock() }
 
+func (s spot) filling() bool { return s.head < uint64(len(s.ring)) }
+
 func startOf(slot uint64) uint64 { return slot<<16>>16 - 1 }
 
 // find returns the key's slot, and its value in the ring; or nil.

@@ -1,6 +1,10 @@
 package shard
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // The cache never holds a record that the store has replaced. A change moves its tenants' rows ahead,
 // then takes its records out of the cache, and only then reaches the store. A reader puts a record in
@@ -59,15 +63,23 @@ func (c *change) setRecord(tenant, name string, stored []byte) {
 }
 
 // uncache runs once the rows are ahead. It goes backward, so that a record's last value is the one noted.
+//
+// Until the cache has filled, a record displaces nothing, so it goes in before any reader asks. That
+// is only done where a reader could have put it in.
 func (c *change) uncache() {
+	warms, noted := !c.interrupted && c.shard.behind.Load().readable(), map[uint64]bool{}
 	for i, r := range slices.Backward(c.replaced) {
 		spot := c.shard.cache.open(c.realm, r.key)
 		c.replaced[i].cached = spot.remove()
+		if warms && spot.filling() {
+			h := xxh3.Hash(r.key)
+			c.replaced[i].cached, noted[h] = !noted[h], true
+		}
 		spot.close()
 	}
 }
 
-// recache puts back the records that readers wanted, once the store has them.
+// recache puts back the records that were noted, once the store has them.
 func (c *change) recache() {
 	for _, r := range c.replaced {
 		if r.cached && len(r.stored) > 0 {
