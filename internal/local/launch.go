@@ -17,8 +17,8 @@ import (
 
 // launchMembers launches those that are not running.
 func (c *Cluster) launchMembers(s *state, members []member) error {
-	// Go gives each process a thread for every core, and so many idle threads would spin for work.
-	threads := min(max(2*runtime.GOMAXPROCS(0)/len(s.members()), 2), runtime.GOMAXPROCS(0))
+	// A node takes threads as its load grows. This keeps one from crowding out the others altogether.
+	threads := min(max(4*runtime.GOMAXPROCS(0)/len(s.members()), 2), runtime.GOMAXPROCS(0))
 	var err error
 	for _, m := range members {
 		if err == nil && !c.Running(m.name) {
