@@ -37,7 +37,7 @@ type sender struct {
 	tailSize int
 	fetching bool
 	fetched  []*shardpb.Batch
-	receipts []receipt
+	waiters  []waiter
 }
 
 type flight struct {
@@ -45,18 +45,18 @@ type flight struct {
 	size int
 }
 
-// receipt is a caller who waits for an entry to be delivered.
-type receipt struct {
+// waiter is a caller who waits for an entry to be delivered.
+type waiter struct {
 	offset   uint64
 	deadline machine.Instant
 	done     func(delivered bool)
 }
 
 func (s *stream) resetSender() {
-	receipts := s.receipts
+	waiters := s.waiters
 	s.sender = sender{delivered: s.shard.Account().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
-	for _, r := range receipts {
-		r.done(false)
+	for _, w := range waiters {
+		w.done(false)
 	}
 }
 
@@ -70,7 +70,7 @@ func (mr *Mirror) AwaitDelivery(id uint32, term ownership.Term, offset uint64, d
 		by, _ := s.shard.Account().Outbox.StrandedBy(offset)
 		done(by == 0)
 	default:
-		s.receipts = append(s.receipts, receipt{offset, deadline, done})
+		s.waiters = append(s.waiters, waiter{offset, deadline, done})
 	}
 }
 
@@ -103,15 +103,15 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	}
 }
 
-// release answers the receipts that are delivered or overdue.
+// release answers the waiters that are delivered or overdue.
 func (s *stream) release() {
-	receipts, now := s.receipts, s.m.Now()
-	s.receipts = nil
-	for _, r := range receipts {
-		if r.offset <= s.delivered || now >= r.deadline {
-			r.done(r.offset <= s.delivered)
+	waiters, now := s.waiters, s.m.Now()
+	s.waiters = nil
+	for _, w := range waiters {
+		if w.offset <= s.delivered || now >= w.deadline {
+			w.done(w.offset <= s.delivered)
 		} else {
-			s.receipts = append(s.receipts, r)
+			s.waiters = append(s.waiters, w)
 		}
 	}
 }
