@@ -23,10 +23,10 @@ type queue struct {
 
 // request and outcome are struct iocb and struct io_event of linux/aio_abi.h, on a little-endian machine.
 type request struct {
-	data           uint64
-	key, rwFlags   uint32
+	_              uint64
+	_, rwFlags     uint32
 	opcode         uint16
-	priority       int16
+	_              int16
 	fd             uint32
 	buffer, length uint64
 	offset         int64
