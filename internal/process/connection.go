@@ -1,12 +1,9 @@
 package process
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +17,10 @@ const readAheadBytes = 4 << 20
 type connection struct {
 	transport *transport
 	socket    *socket
-	stream    io.ReadWriter // the socket, or TLS over it
+	stream    net.Conn // the socket, or TLS over it
+	messages  messages
+	ctx       context.Context
+	cancel    context.CancelFunc
 	closed    atomic.Bool
 	forget    func() bool
 
@@ -37,6 +37,7 @@ func (t *transport) newConnection(conn net.Conn) *connection {
 	}
 	c := &connection{transport: t, socket: newSocket(tcp, t.metrics.writes)}
 	c.stream = c.socket
+	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	c.forget = context.AfterFunc(t.ctx, func() { _ = tcp.Close() })
 	t.metrics.opened.Inc()
 	t.metrics.connections.Inc()
@@ -47,44 +48,38 @@ func (t *transport) newConnection(conn net.Conn) *connection {
 func (c *connection) close() {
 	if !c.closed.Swap(true) {
 		c.forget()
+		c.cancel()
 		_ = c.socket.Close()
 		c.transport.metrics.connections.Dec()
 	}
 }
 
-// ready ends the handshake.
-func (c *connection) ready() error {
-	c.socket.gather()
-	return c.socket.SetDeadline(time.Time{})
+// ready ends the handshake, and has open start the stream.
+func (c *connection) ready(open func() error) error {
+	if err := c.socket.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	return open()
 }
 
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
-
-// send writes frames, after whatever an earlier call left behind, and reports whether it left any itself.
-func (c *connection) send(manner manner, frames ...frame) (left bool, err error) {
-	w := writers.Get().(*bufio.Writer)
-	w.Reset(c.stream)
+// send hands frames to gRPC, which waits if the stream's window is full.
+func (c *connection) send(frames ...frame) error {
 	for _, f := range frames {
-		writeFrame(w, f)
+		if err := c.messages.SendMsg(f); err != nil {
+			c.close()
+			return err
+		}
 	}
-	err = w.Flush()
-	w.Reset(nil)
-	writers.Put(w)
-	if err == nil {
-		left, err = c.socket.flush(manner)
-	}
-	if err != nil {
-		c.close()
-	}
-	return left, err
+	return nil
 }
 
 // receive hands what arrives to the loop, until the connection ends.
 func (c *connection) receive() {
 	defer c.close()
-	t, r := c.transport, bufio.NewReaderSize(c.stream, 16<<10)
+	t := c.transport
 	for ahead := 0; ; {
-		f, err := readFrame(r)
+		var f frame
+		err := c.messages.RecvMsg(&f)
 		if err == nil && (f.topic.Lane() != c.lane || !f.topic.Allowed(c.peer.Site, t.self.Site)) {
 			err = refusal(fmt.Sprintf("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane))
 		}
