@@ -1,9 +1,12 @@
 package process
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +20,7 @@ const readAheadBytes = 4 << 20
 type connection struct {
 	transport *transport
 	socket    *socket
-	stream    net.Conn // the socket, or TLS over it
-	messages  messages
-	ctx       context.Context
-	cancel    context.CancelFunc
+	stream    io.ReadWriter // the socket, or TLS over it
 	closed    atomic.Bool
 	forget    func() bool
 
@@ -37,7 +37,6 @@ func (t *transport) newConnection(conn net.Conn) *connection {
 	}
 	c := &connection{transport: t, socket: newSocket(tcp, t.metrics.writes)}
 	c.stream = c.socket
-	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	c.forget = context.AfterFunc(t.ctx, func() { _ = tcp.Close() })
 	t.metrics.opened.Inc()
 	t.metrics.connections.Inc()
@@ -48,38 +47,44 @@ func (t *transport) newConnection(conn net.Conn) *connection {
 func (c *connection) close() {
 	if !c.closed.Swap(true) {
 		c.forget()
-		c.cancel()
 		_ = c.socket.Close()
 		c.transport.metrics.connections.Dec()
 	}
 }
 
-// ready ends the handshake, and has open start the stream.
-func (c *connection) ready(open func() error) error {
-	if err := c.socket.SetDeadline(time.Time{}); err != nil {
-		return err
-	}
-	return open()
+// ready ends the handshake.
+func (c *connection) ready() error {
+	c.socket.gather()
+	return c.socket.SetDeadline(time.Time{})
 }
 
-// send hands frames to gRPC, which waits if the stream's window is full.
-func (c *connection) send(frames ...frame) error {
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+
+// send writes frames, after whatever an earlier call left behind, and reports whether it left any itself.
+func (c *connection) send(manner manner, frames ...frame) (left bool, err error) {
+	w := writers.Get().(*bufio.Writer)
+	w.Reset(c.stream)
 	for _, f := range frames {
-		if err := c.messages.SendMsg(f); err != nil {
-			c.close()
-			return err
-		}
+		writeFrame(w, f)
 	}
-	return nil
+	err = w.Flush()
+	w.Reset(nil)
+	writers.Put(w)
+	if err == nil {
+		left, err = c.socket.flush(manner)
+	}
+	if err != nil {
+		c.close()
+	}
+	return left, err
 }
 
 // receive hands what arrives to the loop, until the connection ends.
 func (c *connection) receive() {
 	defer c.close()
-	t := c.transport
+	t, r := c.transport, bufio.NewReaderSize(c.stream, 16<<10)
 	for ahead := 0; ; {
-		var f frame
-		err := c.messages.RecvMsg(&f)
+		f, err := readFrame(r)
 		if err == nil && (f.topic.Lane() != c.lane || !f.topic.Allowed(c.peer.Site, t.self.Site)) {
 			err = refusal(fmt.Sprintf("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane))
 		}

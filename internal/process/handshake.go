@@ -48,7 +48,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 		return refusef("%s was expected at %s, but %.64s of %s is there", key.peer.Site, key.peer.Address, answer.Name, answer.Site)
 	}
 	c.peer, c.lane = answer.sender(), key.lane
-	return c.ready(c.call)
+	return c.ready()
 }
 
 // admit is the other half.
@@ -80,14 +80,11 @@ func (t *transport) admit(c *connection) error {
 	}
 	answer := t.hello()
 	answer.Crossed = r != nil && r.crossed()
-	if err := writeHello(c.stream, answer); err != nil {
+	if err := errors.Join(writeHello(c.stream, answer), c.ready()); err != nil {
 		return err
 	}
 	if answer.Crossed {
 		return errCrossed
-	}
-	if err := c.ready(c.answer); err != nil {
-		return err
 	}
 	if r != nil {
 		r.adopt(c)

@@ -53,9 +53,14 @@ func (r *route) send(f frame) {
 	if r.lane == machine.LaneControl {
 		limit = controlQueueBytes
 	}
+	c := r.current()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
+	case c != nil && !r.busy && len(f.body) <= directBytes:
+		var err error
+		r.busy, err = c.send(withoutWaiting, f)
+		metrics.count(f, err == nil)
 	case r.queued < limit:
 		r.queue, r.queued, r.busy = append(r.queue, f), r.queued+f.weight(), true
 	default:
@@ -111,7 +116,7 @@ func (r *route) drain(c *connection) {
 	err := net.ErrClosed
 	if c != nil {
 		// A write that failed may have arrived in part, so it is never repeated.
-		err = c.send(frames...)
+		_, err = c.send(waiting, frames...)
 	}
 	for _, f := range frames {
 		r.transport.metrics.topic(f.topic).count(f, err == nil)
