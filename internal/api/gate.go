@@ -52,7 +52,7 @@ func (g *gates) pendingFor(request *pb.Request) (_ *gate, weight int) {
 	case *pb.Request_CreateTenant, *pb.Request_Resolve:
 		return g.writes, 1
 	case *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_ListTenants, *pb.Request_ListStranded:
-		if request.GetGet().GetAfter() == "" && request.GetList().GetAfter() == "" && request.GetGetTenant().GetAfter() == "" {
+		if request.Token() == "" {
 			return g.reads, 1
 		}
 		return g.waits, 1

@@ -27,8 +27,8 @@ const (
 	TokenFile        = "admin.token"
 )
 
-// Lifetime is how long a certificate lasts. Each is valid from 1970, so that a clock set back changes nothing.
-const Lifetime = 10 * 365 * 24 * time.Hour
+// lifetime is how long a certificate lasts. Each is valid from 1970, so that a clock set back changes nothing.
+const lifetime = 10 * 365 * 24 * time.Hour
 
 // Authority signs a cluster's certificates, and keeps them in one folder.
 type Authority struct {
@@ -109,7 +109,7 @@ func sign(template *x509.Certificate, signer *Authority, certificatePath, keyPat
 	if signer == nil {
 		signer = &Authority{certificate: template, key: key}
 	}
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(Lifetime)
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(lifetime)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.certificate, key.Public(), signer.key)
 	if err != nil {
 		return fmt.Errorf("sign %s: %w", certificatePath, err)

@@ -15,8 +15,8 @@ import (
 // servingPatience is how long WaitServing gives any one process.
 const servingPatience = 2 * time.Minute
 
-// statusesAsked is how many nodes of a region are asked for its status. Each that is asked connects
-// to all the others, which in a large cluster would be most of the work of starting.
+// statusesAsked is how many nodes of a region are asked for its status. Each answer is a survey of
+// every node, so in a large cluster asking them all would be most of the work of starting.
 const statusesAsked = 12
 
 // WaitServing returns once every process that runs has been seen ready, and the nodes have said that

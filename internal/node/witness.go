@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/witness"
 )
@@ -43,9 +43,9 @@ func RunWitness(ctx context.Context, c Common) error {
 
 	server := &http.Server{
 		Handler:      witnessRoutes(w, b.registry),
-		ReadTimeout:  10 * time.Second,
-		WriteTimeout: 10 * time.Second,
-		IdleTimeout:  2 * time.Minute,
+		ReadTimeout:  limits.HeaderTime,
+		WriteTimeout: limits.HeaderTime,
+		IdleTimeout:  limits.IdleTime,
 		ErrorLog:     slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

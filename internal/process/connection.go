@@ -3,7 +3,6 @@ package process
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -86,7 +85,7 @@ func (c *connection) receive() {
 	for ahead := 0; ; {
 		f, err := readFrame(r)
 		if err == nil && (f.topic.Lane() != c.lane || !f.topic.Allowed(c.peer.Site, t.self.Site)) {
-			err = refusal(fmt.Sprintf("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane))
+			err = refusef("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane)
 		}
 		if err != nil {
 			t.failed(c.peer.Address, err)

@@ -3,7 +3,6 @@ package process
 import (
 	"bufio"
 	"encoding/binary"
-	"fmt"
 	"io"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -35,7 +34,7 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	}
 	topic, length := machine.Topic(header[0]), binary.BigEndian.Uint32(header[1:])
 	if length > limits.MessageBytes {
-		return frame{}, refusal(fmt.Sprintf("a message of %d bytes is over the limit of %d", length, limits.MessageBytes))
+		return frame{}, refusef("a message of %d bytes is over the limit of %d", length, limits.MessageBytes)
 	}
 	_, _ = r.Discard(frameHeaderBytes)
 	f := frame{topic: topic, body: make([]byte, length)}

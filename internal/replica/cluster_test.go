@@ -302,7 +302,7 @@ func (l *list) barrier() {
 
 func (l *list) read() (values []string, err error) {
 	id := l.group.ID()
-	it, err := l.group.Store().NewIter(&pebble.IterOptions{LowerBound: id.Prefix(), UpperBound: id.PrefixEnd()})
+	it, err := l.group.Store().NewIter(&pebble.IterOptions{LowerBound: id.Prefix(), UpperBound: id.prefixEnd()})
 	if err != nil {
 		return nil, err
 	}

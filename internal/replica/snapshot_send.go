@@ -123,7 +123,7 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 	size := min(max(g.host.config.MemoryBytes/1024, 1<<10), 512<<10)
 	var next []byte
 	g.host.offLoop(func() (err error) {
-		chunk.Pairs, next, err = readChunk(o.view, o.next, g.id.PrefixEnd(), int(size))
+		chunk.Pairs, next, err = readChunk(o.view, o.next, g.id.prefixEnd(), int(size))
 		return err
 	}, func(err error) {
 		o.reading = false

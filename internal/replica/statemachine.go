@@ -13,8 +13,8 @@ func (id GroupID) Prefix() []byte {
 	return id.key('s')
 }
 
-// PrefixEnd returns the first key after those that start with Prefix.
-func (id GroupID) PrefixEnd() []byte { return id.key('s' + 1) }
+// prefixEnd returns the first key after those that start with Prefix.
+func (id GroupID) prefixEnd() []byte { return id.key('s' + 1) }
 
 // appliedKey holds how far the state machine has come. It lies next to the state, so that one span
 // of the store is a whole copy, to be replaced or dropped in one step.
