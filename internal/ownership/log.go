@@ -1,19 +1,19 @@
 package ownership
 
-import (
-	"slices"
-)
+import "sort"
 
 var noSpan = &Span{Term: uint64(FirstTerm)}
 
 // SpanAt returns the span that holds an offset, or the last if the offset is past the end.
 func (l *Log) SpanAt(offset uint64) *Span {
-	for _, s := range slices.Backward(l.Spans) {
-		if s.First <= offset {
-			return s
-		}
+	n := len(l.Spans)
+	if n > 0 && l.Spans[n-1].First > offset {
+		n = sort.Search(n, func(i int) bool { return l.Spans[i].First > offset })
 	}
-	return noSpan
+	if n == 0 {
+		return noSpan
+	}
+	return l.Spans[n-1]
 }
 
 // Head returns the span of the last entry.

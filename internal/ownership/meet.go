@@ -31,6 +31,10 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 		return CarryOn // records left half undone would be of no use if the twin then lost its own
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.meetSurrender(b)
+	case a.Term > b.Term && a.yieldsTo(b):
+		return Surrender
+	case b.Term > a.Term && b.yieldsTo(a):
+		return CarryOn // unconfirmed, until the twin surrenders
 	case b.Term >= a.Term && b.CutOpen():
 		if v := a.meetRuler(b); v != CarryOn || a.reseeding() {
 			return v
@@ -80,6 +84,16 @@ func (a *Account) surrenderTo(b *Account) Verdict {
 	}
 	return Surrender
 }
+
+// yieldsTo reports whether, of two shards that have each taken over, this one must give way whatever
+// their terms. The twin has trimmed entries that never came here, so its records are the only copy
+// of those writes, while all that this one would give up can still go to the ledger.
+func (a *Account) yieldsTo(b *Account) bool {
+	rules := func(a *Account) bool { return a.Phase == Phase_PHASE_SOUND && a.CutOpen() }
+	return rules(a) && rules(b) && b.trimmedPast(a) && !a.trimmedPast(b)
+}
+
+func (a *Account) trimmedPast(b *Account) bool { return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed }
 
 // lacks reports whether the logs cannot bring this shard level with its twin: it has forgotten
 // entries of its own that the twin has, or needs entries that the twin has trimmed.

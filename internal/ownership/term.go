@@ -44,6 +44,27 @@ func (t Term) Number() uint64 { return uint64(t >> numberShift) }
 // Round counts the takeovers of this shard alone since the directory's.
 func (t Term) Round() uint64 { return uint64(t % eastWon / round) }
 
+// Founder returns the region whose directory began the term's number, whatever rounds have followed.
+func (t Term) Founder() pb.Region {
+	switch {
+	case t.Number() <= FirstTerm.Number():
+		return pb.Region_REGION_UNSPECIFIED
+	case t&eastWon != 0:
+		return pb.East
+	default:
+		return pb.West
+	}
+}
+
+// Tolerates returns the highest term number in which a region may have been deposed with no harm to
+// what it wrote under t. That is t's own, unless West began it: East's takeover of that number outranks it.
+func (t Term) Tolerates(region pb.Region) uint64 {
+	if region == pb.West && t.Founder() == pb.West {
+		return t.Number() - 1
+	}
+	return t.Number()
+}
+
 // Ruler returns the region whose takeover began the term. The first has none.
 func (t Term) Ruler() pb.Region {
 	switch {

@@ -34,3 +34,19 @@ func TestTermsOrderAllTakeovers(t *testing.T) {
 		}
 	})
 }
+
+func TestATermToleratesOnlyDepositionsThatDoNotOutrankIt(t *testing.T) {
+	terms := []Term{FirstTerm, TermOf(2, pb.East), TermOf(2, pb.West), TermOf(3, pb.West)}
+	for _, term := range terms {
+		terms = append(terms, term.NextRound(pb.East), term.NextRound(pb.West))
+	}
+	for _, term := range terms {
+		for _, region := range []pb.Region{pb.East, pb.West} {
+			for deposedIn := uint64(2); deposedIn <= 4; deposedIn++ {
+				if got, want := term.Tolerates(region) >= deposedIn, term >= TermOf(deposedIn, region.Other()); got != want {
+					t.Errorf("%s, deposed in term %d, may acknowledge under %v: %v, want %v", region.Name(), deposedIn, term, got, want)
+				}
+			}
+		}
+	}
+}
