@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -91,7 +90,7 @@ func (t *tail) logs(names []string) (logs []*pb.ReadLogRequest, _ error) {
 }
 
 func (t *tail) read(ctx context.Context, log *pb.ReadLogRequest) error {
-	log.After = new(uint64(math.MaxInt64))
+	log.Limit = 1
 	probe, err := t.client.ReadLog(ctx, log)
 	if err != nil {
 		return err
@@ -107,7 +106,7 @@ func (t *tail) read(ctx context.Context, log *pb.ReadLogRequest) error {
 			return err
 		}
 		if n := len(page.Items); n > 0 {
-			log.After = &page.Items[n-1].Offset
+			log.After, log.Mark = &page.Items[n-1].Offset, page.Mark
 		}
 		if err := t.print(pb.LogName(log.Origin, log.Shard), page.Items); err != nil {
 			return err

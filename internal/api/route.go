@@ -63,6 +63,7 @@ var (
 	cursorParameter = inQuery("cursor", "The `next` of the page before.", textSchema(limits.OpaqueBytes))
 	// placeParameter is the cursor of a list that goes by number.
 	placeParameter = inQuery("cursor", cursorParameter.Description, &huma.Schema{Type: "string", Pattern: placePattern.String()})
+	markParameter  = inQuery("mark", "The last page's `mark`, in place of `after`. It is refused if that entry was lost or cut off.", textSchema(limits.OpaqueBytes))
 	waitParameter  = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
 		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
 	farParameter   = inQuery("far", "Give the other region's answer, asked for over the link. It is `unavailable` during a cut.", &huma.Schema{Type: "boolean"})

@@ -30,7 +30,7 @@ func logRoutes() []*route {
 		request: listLogs, answer: answerLogs,
 	}, {
 		method: "GET", path: "/v1/logs/{name}", id: "readLog", summary: "Read a log, waiting for an entry if asked to.",
-		parameters: []*parameter{logParameter, offsetParameter, waitParameter, limitParameter, placeParameter},
+		parameters: []*parameter{logParameter, offsetParameter, markParameter, waitParameter, limitParameter, placeParameter},
 		gives:      ok(withNext(message(&pb.ReadLogResponse{}))), request: readLog, answer: answerLog,
 	}}
 }
@@ -56,6 +56,7 @@ func readLog(in *input) *pb.Request {
 		in.refuse(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such log; /v1/logs lists them"))
 	}
 	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 63), Limit: in.limit(), WaitMs: in.waitMs()}
+	request.Mark = in.text(markParameter)
 	if place, given := in.place(); given {
 		request.After = &place
 	}

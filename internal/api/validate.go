@@ -37,7 +37,7 @@ func validate(request *pb.Request) *pb.Error {
 		return validID(body.Resolve.Id)
 	case *pb.Request_ReadLog:
 		r := body.ReadLog
-		return cmp.Or(validRegion("origin", r.Origin), validPage("", r.Limit), validWait("", &r.WaitMs))
+		return cmp.Or(validRegion("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))
 	case *pb.Request_ListTenants:
 		r := body.ListTenants
 		return cmp.Or(validRegion("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit))

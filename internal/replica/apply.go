@@ -56,6 +56,8 @@ func (j *applyJob) run() {
 		} else if restart := restartIn(e); restart != nil {
 			j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
 			j.entries = append(j.entries, Entry{Restart: restart})
+		} else if nonce := branchIn(e); nonce != 0 {
+			j.entries = append(j.entries, Entry{Branch: nonce})
 		} else {
 			j.entries = appendProposals(j.entries, e)
 		}

@@ -324,6 +324,9 @@ func (l *list) Apply(b *pebble.Batch, entries []Entry) (err error) {
 		if e.Restart != nil {
 			value = fmt.Sprintf("restart whole=%v %x", e.Restart.Whole, e.Restart.Nonce)
 		}
+		if e.Branch != 0 {
+			value = fmt.Sprintf("branch %x", e.Branch)
+		}
 		key := binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(l.length+len(l.fresh)))
 		err = errors.Join(err, b.Set(key, []byte(value), nil))
 		l.fresh = append(l.fresh, value)

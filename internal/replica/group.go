@@ -31,7 +31,8 @@ type Group struct {
 
 	comparison
 	campaignAt ticks
-	campaigns  int // terms gone by without a leader
+	campaigns  int    // terms gone by without a leader
+	invitedTo  uint64 // the term that a leader last handed over to it
 
 	incoming   *incoming
 	seededIn   uint64 // the term whose leader sent this copy whole
@@ -92,6 +93,7 @@ func (g *Group) receive(from *peer, e envelope) {
 		if g.log.last().before(g.floor) {
 			return
 		}
+		g.invitedTo = m.GetTerm() + 1
 	case raftpb.MsgApp:
 		if g.contradictsCommitted(m) {
 			g.erase("its leader has another history")

@@ -16,6 +16,8 @@ func (g *Group) tendHandOver() bool {
 		if h.now > l.handOverBy {
 			g.node.TransferLeader(raftID(h.name)) // calls it off
 			l.successor, l.handOverAt = nil, h.now+handOverRest
+			l.branched = false // the successor may yet be elected, without what follows
+			g.touch()
 		}
 		return true
 	}

@@ -16,6 +16,7 @@ const heartbeatEvery = 2 // ticks, while some follower lacks something
 type leadership struct {
 	followers map[string]*follower
 	restarted bool // it has proposed a Restart
+	branched  bool // it has proposed a Branch, or needs none
 
 	proposals []byte // this turn's, as one entry's data
 	unapplied int    // bytes
@@ -43,6 +44,7 @@ func (g *Group) beginLeadership() {
 	g.logger().Debug("leading", "term", g.term())
 	last := g.log.last().index
 	g.lead = &leadership{followers: map[string]*follower{}, mark: last, nextMark: last}
+	g.lead.branched = g.invitedTo == g.term() // it has its predecessor's whole log
 }
 
 func (g *Group) endLeadership() {

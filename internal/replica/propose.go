@@ -25,6 +25,7 @@ const (
 const (
 	kindProposals = 1 // each as a length and its bytes
 	kindRestart   = 2 // whether it is whole, and the nonce
+	kindBranch    = 3 // a nonce
 )
 
 // Propose appends a copy of data to the group's log. An error means that it did not. The state
@@ -32,7 +33,7 @@ const (
 func (g *Group) Propose(data []byte) error {
 	l := g.lead
 	switch {
-	case l == nil || !g.status.Leading || l.successor != nil:
+	case l == nil || !g.status.Leading || l.successor != nil || !l.branched:
 		return ErrNotLeader
 	case len(data) > proposalBytes:
 		return ErrTooLarge
@@ -77,6 +78,22 @@ func (g *Group) proposeRestart() {
 		data[1] = 1
 	}
 	g.lead.restarted = g.node.Propose(binary.BigEndian.AppendUint64(data, g.host.m.Random()|1)) == nil
+	g.lead.branched = g.lead.branched || g.lead.restarted
+}
+
+// proposeBranch runs before a leader proposes anything at an index where another copy may hold
+// something else. Should the disks that decided between the two be lost, the other comes back to life.
+func (g *Group) proposeBranch() {
+	if l := g.lead; l != nil && !l.branched {
+		l.branched = g.id == DirectoryGroup || g.node.Propose(binary.BigEndian.AppendUint64([]byte{kindBranch}, g.host.m.Random()|1)) == nil
+	}
+}
+
+func branchIn(e *raftpb.Entry) (nonce uint64) {
+	if data := e.GetData(); len(data) == 9 && data[0] == kindBranch {
+		return binary.BigEndian.Uint64(data[1:])
+	}
+	return 0
 }
 
 func restartIn(e *raftpb.Entry) *Restart {

@@ -44,11 +44,15 @@ type StateMachine interface {
 	Close()
 }
 
-// Entry is a committed entry: a proposal's data, or else a Restart. Data is part of a larger buffer,
-// so copy what is to be kept for long.
+// Entry is a committed entry: a proposal's data, a Restart or a Branch. Data is part of a larger
+// buffer, so copy what is to be kept for long.
 type Entry struct {
 	Data    []byte
 	Restart *Restart
+	// Branch is a random number, not zero. Of any two histories of a shard's group, at least one has a
+	// Branch or a Restart where they part, before any proposal. So a shard can give their entries
+	// different names, even if lost disks let one history take the other's place.
+	Branch uint64
 }
 
 // Restart is a new leader's first entry in a group that formed from nothing, or in which more than

@@ -159,6 +159,7 @@ func (g *Group) finishTurn() {
 	}
 	g.checkSound()
 	g.proposeRestart()
+	g.proposeBranch()
 	g.publish()
 	g.finishBarriers()
 	g.handOver()

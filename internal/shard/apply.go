@@ -46,9 +46,12 @@ func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 	c := &change{source: *s.source(staging), shard: s, staging: staging, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
 	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
-		if e.Restart != nil {
+		switch {
+		case e.Restart != nil:
 			c.restart(*e.Restart)
-		} else {
+		case e.Branch != 0:
+			c.restart(replica.Restart{Nonce: e.Branch})
+		default:
 			c.command(e.Data)
 		}
 		c.interrupted = c.interrupted || !c.account.Readable()

@@ -131,10 +131,23 @@ func (r *reading) await(tenant, token string) *pb.Error {
 	case ownership.Stranded:
 		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
 	case ownership.Lost:
-		return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/takeovers")
+		return LostToken()
 	default:
 		return nil
 	}
+}
+
+// LostToken is the answer to a token whose write is gone.
+func LostToken() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/takeovers")
+}
+
+// StrangeToken reports whether a read waits for an incarnation that this copy has never heard of,
+// and of which region's log.
+func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
+	v := s.behind.Load()
+	p, ok := ownership.ParseToken(request.Tenant(), request.Token())
+	return p.Origin, ok && v.readable() && v.Fate(p) == ownership.NotYet && v.Log(p.Origin).Head().Incarnation != p.Incarnation
 }
 
 // Awaits reports whether a read would still be Early. It does not touch the store.

@@ -43,17 +43,59 @@ func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Bat
 	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
 }
 
+// A mark is a token whose tenant is the log.
+func parseMark(q *pb.ReadLogRequest) (ownership.Position, bool) {
+	p, ok := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark)
+	return p, ok && p.Origin == q.Origin
+}
+
 func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
-	if q.After == nil {
+	switch {
+	case q.Mark != "":
+		p, _ := parseMark(q)
+		return p.Offset
+	case q.After != nil:
+		return *q.After
+	default:
 		return log.Trimmed
 	}
-	return *q.After
+}
+
+// strayed tells a reader whose place is no longer in the log. One whose place is there, but stranded,
+// reads on to the rejoin.
+func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
+	log, fate := r.view.Log(q.Origin), ownership.Served
+	if q.Mark != "" {
+		p, ok := parseMark(q)
+		if !ok {
+			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
+		}
+		if !log.Has(p.Incarnation, p.Offset) {
+			fate = r.view.Fate(p)
+		}
+	} else if q.Origin != r.view.Region && r.view.CutOpen() && q.GetAfter() > log.End {
+		fate = ownership.Stranded
+		r.doubt() // the rejoin may have reached other copies
+	}
+	switch fate {
+	case ownership.Stranded:
+		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
+			"take them back, and read on from that offset", r.view.Cut)
+	case ownership.Lost:
+		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
+			"read the log from its start, and the records for the rest")
+	default:
+		return nil
+	}
 }
 
 func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
+	if e := r.strayed(q); e != nil {
+		return e.Response()
+	}
 	log := r.view.Log(q.Origin)
 	after := logCursor(log, q)
-	page := &pb.ReadLogResponse{End: log.End}
+	page := &pb.ReadLogResponse{End: log.End, Mark: q.Mark}
 	if after >= log.End {
 		r.answer = Early
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
@@ -72,11 +114,12 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		page.Items = append(page.Items, describeEntry(offset, e, by != 0))
 	}
 	if len(page.Items) == 0 {
-		if q.After == nil {
+		if q.After == nil && q.Mark == "" {
 			r.answer = Unfit // it was trimmed just now
 		}
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "the log no longer has the entries after offset %d; read it from its start, and the records for the rest", after).Response()
 	}
+	page.Mark = r.view.Position(q.Origin, after+uint64(len(page.Items))).Token(pb.LogName(q.Origin, q.Shard))
 	return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 }
 

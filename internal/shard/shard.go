@@ -188,7 +188,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
 		Tenants: uint64(s.tenants.all), TenantsOwned: uint64(s.tenants.owned), TenantsAway: uint64(s.tenants.away),
 		StrandedOpen: s.state.StrandedOpen, Alarm: s.state.Alarm,
-		BacklogEvents: a.Outbox.End - a.UndoFloor, LagSeconds: float64(s.state.LagMs) / 1000,
+		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor, LagSeconds: float64(s.state.LagMs) / 1000,
 	}
 	if s.status.Leading {
 		report.Leader = s.m.Self().Name

@@ -1159,6 +1159,8 @@ type ShardStatus struct {
 	MissingEvents uint64 `protobuf:"varint,13,opt,name=missing_events,json=missingEvents,proto3" json:"missing_events,omitempty"`
 	Alarm         string `protobuf:"bytes,14,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	RaftTerm      uint64 `protobuf:"varint,15,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	// Whose takeover began the term. Rivals may have used the same number.
+	Ruler         Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1298,13 @@ func (x *ShardStatus) GetRaftTerm() uint64 {
 		return x.RaftTerm
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetRuler() Region {
+	if x != nil {
+		return x.Ruler
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -2899,7 +2908,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
 	"lagSeconds\x12%\n" +
-	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\"\xc0\x03\n" +
+	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\"\xeb\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -2917,7 +2926,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\f \x01(\x04R\rbacklogEvents\x12%\n" +
 	"\x0emissing_events\x18\r \x01(\x04R\rmissingEvents\x12\x14\n" +
 	"\x05alarm\x18\x0e \x01(\tR\x05alarm\x12\x1b\n" +
-	"\traft_term\x18\x0f \x01(\x04R\braftTerm\"\xef\x01\n" +
+	"\traft_term\x18\x0f \x01(\x04R\braftTerm\x12)\n" +
+	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +
@@ -3108,22 +3118,23 @@ var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	42, // 11: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	16, // 12: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	17, // 13: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	20, // 14: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	43, // 15: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	42, // 16: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	42, // 17: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	42, // 18: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	42, // 19: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	29, // 20: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	32, // 21: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	34, // 22: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	34, // 23: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	41, // 24: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	42, // 14: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	20, // 15: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	43, // 16: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	42, // 17: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	42, // 18: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	42, // 19: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	42, // 20: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	29, // 21: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	32, // 22: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	34, // 23: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	34, // 24: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	41, // 25: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }

@@ -403,6 +403,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.MissingEvents = m.MissingEvents
 	r.Alarm = m.Alarm
 	r.RaftTerm = m.RaftTerm
+	r.Ruler = m.Ruler
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1893,6 +1894,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ruler != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ruler))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RaftTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaftTerm))
@@ -3769,6 +3777,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.RaftTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaftTerm))
+	}
+	if m.Ruler != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ruler))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6990,6 +7001,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RaftTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ruler", wireType)
+			}
+			m.Ruler = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ruler |= Region(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12959,6 +12989,25 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RaftTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ruler", wireType)
+			}
+			m.Ruler = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ruler |= Region(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1206,7 +1206,10 @@ type ReadLogRequest struct {
 	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	Limit uint32  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long to wait for an entry if there is none.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A page's mark, in place of after. It names the very entry, where an offset may be used again
+	// once disks are lost; so the read fails, as lost or stranded, if the log no longer has that entry.
+	Mark          string `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,11 +1279,20 @@ func (x *ReadLogRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *ReadLogRequest) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 type ReadLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*LogEntry            `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// The offset of the log's last entry in this region.
-	End           uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Where to go on from: it names the last item or, if there is none, is the request's.
+	Mark          string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1339,13 @@ func (x *ReadLogResponse) GetEnd() uint64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *ReadLogResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 type LogEntry struct {
@@ -1751,17 +1770,19 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\tR\x05token\"\xa7\x01\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\"\xbb\x01\n" +
 	"\x0eReadLogRequest\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMsB\b\n" +
-	"\x06_after\"P\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x12\n" +
+	"\x04mark\x18\x06 \x01(\tR\x04markB\b\n" +
+	"\x06_after\"d\n" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.LogEntryR\x05items\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa3\x02\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xa3\x02\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
