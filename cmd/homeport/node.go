@@ -42,7 +42,7 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.BoolVar(&c.ManualFailover, "manual-failover", false, "take over the other region only on an operator's order")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter, "how long a node may be away before its copies are rebuilt on others")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
-	flags.Var(&c.LogBudget, "log-budget", "the disk that this node's logs may take for a region that was taken over; past it, that region is re-seeded")
+	flags.Var(&c.LogBudget, "log-budget", "the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")
 	command.AddCommand(memberCommands()...)
 	return command
 }

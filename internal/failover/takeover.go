@@ -44,7 +44,12 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 		if r.GetConfirmDown() {
 			reason += ", who confirmed that " + there + " is down"
 		}
+		given := l.m.Now()
 		l.survey(func([]*pb.ShardStatus) {
+			if l.m.Now().Sub(given) >= lease.WordLasts {
+				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
+				return
+			}
 			l.lease.TakeOver(reason, r.GetConfirmDown(), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
 		})
 	}
@@ -124,7 +129,10 @@ func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 
 // reinstate ends a takeover once no shard has anything of it left to exchange.
 func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
-	unsettled := func(s *pb.ShardStatus) bool { return s.GetTerm() < standing.Term || !s.GetSettled() }
+	unsettled := func(s *pb.ShardStatus) bool {
+		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
+		return s.GetTerm() < standing.Term || lostTie || !s.GetSettled()
+	}
 	if !standing.Ripe || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
 		return
 	}

@@ -55,7 +55,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{charter: c, what: "reinstated the other region"}
 	case k.hasVote() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
 		k.decide(c)
-		c.Voted, k.votedTerm = true, c.GetReign().GetTerm()
+		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
 		return &amendment{charter: c, what: "took over, with the witness's vote"}
 	case k.overridden(now):
 		k.decide(c)

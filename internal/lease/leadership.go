@@ -151,6 +151,7 @@ func (l *leadership) advance() {
 // swap proposes the keeper's next amendment, if it has one.
 func (l *leadership) swap() {
 	s, proposed := l.s, l.s.m.Now()
+	l.dropStaleWords(proposed)
 	a := l.keeper.amend(proposed)
 	if a == nil {
 		return

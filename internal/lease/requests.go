@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -11,6 +12,8 @@ const waitingVouches = 16
 type requests struct {
 	ordered func(*pb.Error)
 	vouches []func(*pb.Error)
+	// vouchGiven is when the first of them was given.
+	vouchGiven machine.Instant
 }
 
 // TakeOver orders a takeover, at the directory's leader. It needs the witness's vote, unless the
@@ -41,6 +44,9 @@ func (s *Service) Vouch(done func(*pb.Error)) {
 	case len(l.vouches) >= waitingVouches:
 		done(pb.Errorf(pb.Code_CODE_OVERLOADED, "a vouch is already being recorded; try again in a moment"))
 	default:
+		if len(l.vouches) == 0 {
+			l.vouchGiven = s.m.Now()
+		}
 		l.vouches, l.keeper.vouch = append(l.vouches, done), true
 		l.advance()
 	}
@@ -76,6 +82,21 @@ func (l *leadership) answerOrder() {
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
 	case l.s.m.Now().Sub(k.order.given) >= voteWait:
 		l.endOrder(needsConfirmDown(k.region, "the witness did not give its vote"))
+	}
+}
+
+// dropStaleWords runs before each amendment, so none rests on a word that its giver has given up on.
+// An earlier one that failed may yet be applied.
+func (l *leadership) dropStaleWords(now machine.Instant) {
+	stale := func() *pb.Error {
+		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")
+	}
+	if k := l.keeper; k.order != nil && !k.rules() && now.Sub(k.order.given) >= WordLasts {
+		l.endOrder(stale())
+	}
+	if l.keeper.vouch && now.Sub(l.vouchGiven) >= WordLasts {
+		l.keeper.vouch = false
+		l.answerVouches(stale())
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/directory"
@@ -82,9 +83,9 @@ func (s *Service) Standing() Standing {
 		witness = "up"
 	}
 	return Standing{
-		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Deposed: reign.Deposed(),
+		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: word.GetRipe(), Waiting: word.GetWaiting(), Vouched: word.GetVouched(),
-		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.probed, Witness: witness,
+		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.seen(), Witness: witness,
 	}
 }
 
@@ -140,6 +141,9 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_ShareAsk:
 		share.learn(body.ShareAsk.GetReign())
 		offer := share.offer(s.m.Now(), body.ShareAsk)
+		if seen := s.view.link.seen(); seen != 0 {
+			offer.LinkSilence = int64(s.m.Now().Sub(seen))
+		}
 		if s.leadership() != nil {
 			offer.Word = share.word
 		}
@@ -147,6 +151,9 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_Share:
 		if s.stamped(body.Share.GetAsked()) {
 			share.accept(body.Share)
+			if silence := time.Duration(body.Share.GetLinkSilence()); silence > 0 && s.view.link.told == 0 {
+				s.view.link.told = s.m.Now().Add(-silence)
+			}
 		}
 	case *leasepb.Envelope_Nudge:
 		s.askShare(from.Peer)

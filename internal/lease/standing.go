@@ -14,6 +14,8 @@ type Standing struct {
 	Ruler pb.Region
 	// Reason says why it did.
 	Reason string
+	// Elected says that it had the witness's vote. Until it reinstates the other, no rival can have that.
+	Elected bool
 	// Deposed is the region that was taken over and is not yet reinstated, if any.
 	Deposed pb.Region
 	// Ripe says that this region is the ruler, that its directory is confirmed, and that the
@@ -26,7 +28,8 @@ type Standing struct {
 	Vouched bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
-	// LinkSeen is when the latest answered probe was sent, or zero if none has been answered.
+	// LinkSeen is when the latest answered probe was sent: a neighbour's, if none of this node's has
+	// been answered. It is zero if none is known.
 	LinkSeen machine.Instant
 	// Witness is "up", "down" or "none".
 	Witness string

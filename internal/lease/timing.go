@@ -28,6 +28,10 @@ const (
 	// Gap is how long without a message counts as a break in contact.
 	Gap = 2 * time.Second
 
+	// WordLasts is how long an operator's word is acted on. One that has waited longer, in a frozen
+	// process perhaps, may no longer be true.
+	WordLasts = 4 * time.Second
+
 	// beat is how often a directory's leader asks for the lease, and a node probes the link.
 	beat = 250 * time.Millisecond
 	// overdue is how long a sender waits for its usual peer before it tries others as well.

@@ -56,13 +56,18 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
 	s.lag.counted = now.Add(-time.Duration(sh.State().LagMs) * time.Millisecond)
-	// What the last leader recorded may be a tick old, and this node has watched the link meanwhile.
-	if standing := mr.lease.Standing(); !standing.LinkUp && standing.LinkSeen != 0 {
-		s.lag.counted = min(s.lag.counted, standing.LinkSeen)
-	}
+	s.countSilence(mr.lease.Standing())
 	s.ticked = now
 	s.resetSender()
 	return s
+}
+
+// countSilence corrects the lag that the last leader recorded, which may be a tick old: this node, or
+// its neighbours, have watched the link meanwhile.
+func (s *stream) countSilence(standing lease.Standing) {
+	if s.peer == nil && !standing.LinkUp && standing.LinkSeen != 0 {
+		s.lag.counted = min(s.lag.counted, standing.LinkSeen)
+	}
 }
 
 func (s *stream) end() {
@@ -122,6 +127,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	if (!s.flowing() || !s.heardWithin(searchAfter)) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
+	s.countSilence(standing)
 	s.resend()
 	s.tend(standing)
 	s.reseed()

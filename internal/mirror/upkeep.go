@@ -42,7 +42,7 @@ func (s *stream) tend(standing lease.Standing) {
 	case ruling && uint64(term) > a.Term && (a.Readable() || alone && a.MayTakeOver()):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
-		s.tick()
+		s.tick(standing)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *stream) undo() {
 	})
 }
 
-func (s *stream) tick() {
+func (s *stream) tick(standing lease.Standing) {
 	now, a := s.m.Now(), s.shard.Account()
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
@@ -71,7 +71,8 @@ func (s *stream) tick() {
 	if lag := s.lag.at(now); lag > lostAfter {
 		tick.LagMs = uint64(lag.Milliseconds())
 	}
-	if !s.heardWithin(lostAfter) {
+	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
+	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
 		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(s.mirror.copies, 1))
 	}
 	if s.grown = 0; s.shard.Retains() || tick.LagMs != s.shard.State().LagMs {

@@ -82,7 +82,9 @@ type Reign struct {
 	// The ruler has reinstated the other region.
 	Reinstated bool `protobuf:"varint,4,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
 	// The last term in which the ruler was itself deposed.
-	RulerFloor    uint64 `protobuf:"varint,5,opt,name=ruler_floor,json=rulerFloor,proto3" json:"ruler_floor,omitempty"`
+	RulerFloor uint64 `protobuf:"varint,5,opt,name=ruler_floor,json=rulerFloor,proto3" json:"ruler_floor,omitempty"`
+	// It began with the witness's vote, and not on an operator's word.
+	Elected       bool `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *Reign) GetRulerFloor() uint64 {
 		return x.RulerFloor
 	}
 	return 0
+}
+
+func (x *Reign) GetElected() bool {
+	if x != nil {
+		return x.Elected
+	}
+	return false
 }
 
 // Charter is the one document in which a directory keeps its region's right to write. It is
@@ -806,7 +815,9 @@ type Share struct {
 	// Nanoseconds.
 	Remaining int64 `protobuf:"varint,3,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// Only the directory's leader sets it.
-	Word          *Word `protobuf:"bytes,4,opt,name=word,proto3" json:"word,omitempty"`
+	Word *Word `protobuf:"bytes,4,opt,name=word,proto3" json:"word,omitempty"`
+	// Nanoseconds since the link was last seen up, or zero if the sender does not know.
+	LinkSilence   int64 `protobuf:"varint,5,opt,name=link_silence,json=linkSilence,proto3" json:"link_silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +878,13 @@ func (x *Share) GetWord() *Word {
 		return x.Word
 	}
 	return nil
+}
+
+func (x *Share) GetLinkSilence() int64 {
+	if x != nil {
+		return x.LinkSilence
+	}
+	return 0
 }
 
 // Word is the part of a standing that only the directory's leader knows.
@@ -942,7 +960,7 @@ var File_internal_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\x9f\x01\n" +
+	"\"internal/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xb9\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x05ruler\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12\x16\n" +
@@ -951,7 +969,8 @@ const file_internal_lease_leasepb_lease_proto_rawDesc = "" +
 	"reinstated\x18\x04 \x01(\bR\n" +
 	"reinstated\x12\x1f\n" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
-	"rulerFloor\"\xd2\x01\n" +
+	"rulerFloor\x12\x18\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\"\xd2\x01\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -999,12 +1018,13 @@ const file_internal_lease_leasepb_lease_proto_rawDesc = "" +
 	"\t_replaces\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xa9\x01\n" +
+	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xcc\x01\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x12(\n" +
-	"\x04word\x18\x04 \x01(\v2\x14.homeport.lease.WordR\x04word\"m\n" +
+	"\x04word\x18\x04 \x01(\v2\x14.homeport.lease.WordR\x04word\x12!\n" +
+	"\flink_silence\x18\x05 \x01(\x03R\vlinkSilence\"m\n" +
 	"\x04Word\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +

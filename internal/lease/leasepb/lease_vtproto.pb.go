@@ -31,6 +31,7 @@ func (m *Reign) CloneVT() *Reign {
 	r.Reason = m.Reason
 	r.Reinstated = m.Reinstated
 	r.RulerFloor = m.RulerFloor
+	r.Elected = m.Elected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -270,6 +271,7 @@ func (m *Share) CloneVT() *Share {
 	r.Reign = m.Reign.CloneVT()
 	r.Remaining = m.Remaining
 	r.Word = m.Word.CloneVT()
+	r.LinkSilence = m.LinkSilence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +332,16 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Elected {
+		i--
+		if m.Elected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RulerFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulerFloor))
@@ -1065,6 +1077,11 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkSilence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSilence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Word != nil {
 		size, err := m.Word.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1197,6 +1214,9 @@ func (m *Reign) SizeVT() (n int) {
 	}
 	if m.RulerFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulerFloor))
+	}
+	if m.Elected {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1506,6 +1526,9 @@ func (m *Share) SizeVT() (n int) {
 		l = m.Word.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LinkSilence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkSilence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1670,6 +1693,26 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Elected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Elected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3281,6 +3324,25 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSilence", wireType)
+			}
+			m.LinkSilence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkSilence |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3576,6 +3638,26 @@ func (m *Reign) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Elected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Elected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5187,6 +5269,25 @@ func (m *Share) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSilence", wireType)
+			}
+			m.LinkSilence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkSilence |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
