@@ -11,7 +11,7 @@ import (
 // farViewWait allows for a round trip and for two surveys that each wait out a dead node.
 const farViewWait = 2 * time.Second
 
-// farView shows an operator the other region. Only people use its answers, and no order travels this
+// farView shows an operator the other region, and asks it about strange tokens. No order travels this
 // way: so a question that TCP delivers long after a cut does no harm, and needs no expiry.
 type farView struct {
 	line *call.Line[pb.Request, pb.Response, *pb.Request, *pb.Response]
@@ -39,7 +39,7 @@ func (r *Router) askFar(request *pb.Request, reply func(*pb.Response)) {
 }
 
 func (r *Router) showFar(_ machine.Sender, request *pb.Request, answer func(*pb.Response)) {
-	if !request.MayAskFar() {
+	if !request.MayAskFar() && request.GetGetTenant() == nil {
 		answer(pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response())
 		return
 	}

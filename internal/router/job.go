@@ -106,11 +106,18 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 	case q.GetSurvey() != nil:
 		answer(r.report())
 	case q.GetVouchDisks() != nil:
+		if r.refuseIfLate(q, answer) {
+			return
+		}
 		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
 		r.host.VouchDisks()
 		answer(&routerpb.Answer{})
 	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == uint32(replica.DirectoryGroup)):
-		r.start(&job{Question: q, source: nearNode, reply: answer}, time.Duration(q.PatienceMs)*time.Millisecond)
+		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+			r.start(j, patienceOf(q))
+		} else if !r.refuseIfLate(q, answer) {
+			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
+		}
 	}
 }
 
@@ -196,7 +203,7 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 		a.Response.Unconfirmed = a.Response.Unconfirmed || r.unconfirmed()
 	}
 	if j.changes() && j.source == nearNode {
-		a.Life, a.Clock = r.m.Self().Life, int64(r.m.Now())
+		r.clocked(a)
 	}
 	reply := j.reply
 	j.Question, j.reply, j.fallback = nil, nil, nil // its timer keeps the job for a while
@@ -218,18 +225,14 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 		r.deadlines.At(r.m.Now().Add(retryPause), func() { r.advance(j) })
 		return
 	}
-	now := r.m.Now()
+	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, a) }
 	deadline := j.hopDeadline(now)
-	j.PatienceMs, j.out = uint32(deadline.Sub(now).Milliseconds()), j.changes()
-	if j.out {
-		j.Life, j.Expiry = r.clocks[to].atLeast(deadline)
+	if j.out = j.changes(); j.out {
+		r.askInTime(to, j.Question, deadline, passed)
+	} else {
+		j.PatienceMs = uint32(deadline.Sub(now).Milliseconds())
+		r.line.Ask(to, j.Question, deadline, passed)
 	}
-	r.line.Ask(to, j.Question, deadline, func(a *routerpb.Answer) {
-		if a.GetLife() != 0 {
-			r.clocks[to] = nearClock{life: a.Life, reading: machine.Instant(a.Clock), at: r.m.Now()}
-		}
-		r.passed(j, a)
-	})
 }
 
 // hopDeadline returns when to give up on one node, leaving time to try another if that is safe.
@@ -254,7 +257,7 @@ func (r *Router) passed(j *job, a *routerpb.Answer) {
 	j.uncertain = j.uncertain || j.out && a == nil
 	switch j.out = false; {
 	case a == nil && !j.repeatable():
-		r.expire(j)
+		r.giveUp(j)
 	case a == nil:
 		r.advance(j)
 	case a.Declined:

@@ -13,9 +13,9 @@ const leaderWait = 4 * time.Second
 
 // order takes an operator's request to the directory's leader.
 func (r *Router) order(j *job) {
-	if !r.Directory.Status().Leading {
+	if late := r.m.Now().Sub(j.began) > leaderWait; late || !r.Directory.Status().Leading {
 		why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s has no leader just now; try again, and see `homeport status`", r.region.Name())
-		if r.m.Now().Sub(j.began) > leaderWait {
+		if late {
 			r.refuse(j, why)
 		} else {
 			r.pass(j, nil, why.Response())

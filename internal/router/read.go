@@ -64,7 +64,9 @@ func (r *Router) readAll(s *shard.Shard, jobs []*job) {
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	switch {
 	case answer == shard.Early:
-		r.await(j, s, response)
+		if r.await(j, s, response); j.Question != nil {
+			r.inquire(j, s)
+		}
 	case answer == shard.Doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.pass(j, s, response)
 	case answer != shard.Unfit:

@@ -43,8 +43,12 @@ func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*router
 		}
 	}
 	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
+	ask := r.line.Ask
+	if q.GetVouchDisks() != nil {
+		ask = r.askInTime
+	}
 	for i, peer := range peers {
-		r.line.Ask(peer, q, r.m.Now().Add(surveyWait), func(a *routerpb.Answer) {
+		ask(peer, q, r.m.Now().Add(surveyWait), func(a *routerpb.Answer) {
 			answers[i] = a
 			if left--; left == 0 {
 				done(answers)

@@ -64,7 +64,6 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
 	unreachable := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", other.Name(), r.region.Name())
-	deadline, timely := r.farDeadline(j)
 	switch {
 	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
 		r.admit(j, s)
@@ -72,11 +71,9 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
 		r.hesitate(j, unreachable, r.Lease.Standing().LinkUp)
-	case !timely:
-		r.decline(j, unreachable.Response())
 	default:
 		j.out = true
-		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: deadline}, func(response *pb.Response) {
+		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
 			if j.out = false; response == nil {
 				r.later(j, unreachable)
 			} else {
@@ -124,7 +121,7 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0
 	}
 	switch {
-	case !r.Lease.Holds(ownership.Term(s.Account().Term).Number()):
+	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)):
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case r.host.Pressure().DiskFull && request != nil:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; an operator must make room", r.m.Self().Name))
@@ -191,7 +188,7 @@ func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
 // long enough that the region was taken over; the write is then stranded, and must not be confirmed.
 // Even a refusal is withheld, since it was judged on records that another region may since have changed.
 func (r *Router) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && !r.Lease.Holds(result.Term.Number()) {
+	if result.Term != 0 && !r.Lease.Holds(result.Term.Tolerates(r.region)) {
 		e := r.errFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
 		r.refuse(j, e)

@@ -52,12 +52,12 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Number()):", "case false:"}},
+		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)):", "case false:"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"router/write.go", "if result.Term != 0 && !r.Lease.Holds(result.Term.Number()) {", "if false {"}},
+		[]edit{{"router/write.go", "if result.Term != 0 && !r.Lease.Holds(result.Term.Tolerates(r.region)) {", "if false {"}},
 		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{

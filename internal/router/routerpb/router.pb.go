@@ -33,7 +33,7 @@ type Question struct {
 	PatienceMs uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// A read must show all that was committed before it: only a confirmed leader may serve it.
 	Latest bool `protobuf:"varint,15,opt,name=latest,proto3" json:"latest,omitempty"`
-	// Of a write: when the asker gives up, at the least, on the clock of that life of the receiver.
+	// Of a change: when the asker gives up, at the least, on the clock of that life of the receiver.
 	Life   uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -282,7 +282,9 @@ type Answer struct {
 	Shards  []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Traffic []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms  []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	// Of a write: a reading of the answerer's clock.
+	// It was declined because it may have been too long on its way.
+	Late bool `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
+	// Of a change: a reading of the answerer's clock.
 	Life          uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Clock         int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -361,6 +363,13 @@ func (x *Answer) GetAlarms() []string {
 	return nil
 }
 
+func (x *Answer) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 func (x *Answer) GetLife() uint64 {
 	if x != nil {
 		return x.Life
@@ -397,7 +406,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\x99\x02\n" +
+	"VouchDisks\"\xad\x02\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -405,6 +414,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12\x12\n" +
+	"\x04late\x18\f \x01(\bR\x04late\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clockB0Z.tidewell.dev/homeport/internal/router/routerpbb\x06proto3"
 
