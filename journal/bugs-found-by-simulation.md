@@ -28,10 +28,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 
 ## Not mended
 
-- A ruler past its log's budget drops the log. If the deposed region then takes over, those writes reach no ledger, though no
-  disk was lost. The simulator allows it only with a tiny budget, for a region that ruled, and with a loss window.
-- Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`. If its
-  very incarnation was forgotten it says `not_caught_up`, until the log has grown past it.
+- Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). The simulator counts the word as false from that return.
 - A shard whose ruler dies for good in the middle of its re-seed has nothing to go on with. The simulator always brings the ruler back.

@@ -35,7 +35,7 @@ The log, moves, rival takeovers and the undo held as first written. The re-seed 
 | A shard gave up halfway through an undo, and then the ruler lost its disks. Each surrendered to the other, for ever, though one had everything. | Finish the undo first. |
 | A salvage changed the ruler's ledger by no entry of any log. Disks from before it compared as sound, and the ledgers differed for ever. | A salvage leaves an entry. |
 | A ruler from old disks lacked entries of its own that the other held, and the re-seed wiped them. We first excused this in the model as a double fault. The simulator then lost a `both` write that way. | Salvage the inbox too. |
-| A ruler past its budget drops its log, the deposed region takes over, and those writes reach no ledger, with no disk lost. | None. It is reported as a loss window. |
+| A ruler past its budget drops its log, the deposed region takes over, and those writes reach no ledger, with no disk lost. | The shard that abandoned its log wins. See [the last gaps](closing-the-last-gaps.md). |
 
 ## Mutants that survived
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,18 +75,30 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 }
 
 func (c *cluster) start(region pb.Region) {
+	for _, n := range c.nodes[region] {
+		c.startNode(region, n, n.disk)
+	}
+}
+
+func (c *cluster) startNode(region pb.Region, n *node, disk *vfs.MemFS) {
 	config := c.config
 	for i, n := range c.nodes[region] {
 		config.Founders = append(config.Founders, n.name+"="+n.peer.Address)
 		config.Far = append(config.Far, c.nodes[region.Other()][i].peer.Address)
 	}
-	for _, n := range c.nodes[region] {
-		var err error
-		config.FS, n.machine = n.disk, c.Start(n.name, n.peer, 0)
-		if n.core, err = core.Start(n.machine, config); err != nil {
-			c.Fatal(err)
-		}
+	var err error
+	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
+	if n.core, err = core.Start(n.machine, config); err != nil {
+		c.Fatal(err)
 	}
+}
+
+// restartNode cuts a node's power for a moment.
+func (c *cluster) restartNode(region pb.Region, n *node) {
+	disk := c.disks(region)[slices.Index(c.nodes[region], n)]
+	n.machine.Kill()
+	_ = n.core.Close()
+	c.startNode(region, n, disk)
 }
 
 // disks returns what a power loss would leave of a region's disks now.

@@ -26,8 +26,7 @@ func (c *cluster) slowDisks(region pb.Region) {
 
 // stream keeps writes to a tenant in flight at its shard's leader, and shows each answer as it is given.
 func (c *cluster) stream(region pb.Region, tenant string, d time.Duration, answered func(leader *node, r *pb.Response)) {
-	leads := func(s *pb.ShardStatus) bool { return s.Shard == pb.ShardOf(tenant, c.config.Shards) }
-	leader := c.nodes[region][slices.IndexFunc(c.nodes[region], func(n *node) bool { return slices.ContainsFunc(n.core.Vitals().Led, leads) })]
+	leader, _ := c.leaderOf(region, tenant)
 	for end := c.Now() + d; c.Now() < end; c.Run(2 * time.Millisecond) {
 		leader.core.Submit("test", []*pb.Request{put(tenant, "a", "1", "")}, func(r *pb.Response) { answered(leader, r) })
 	}

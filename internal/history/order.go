@@ -142,16 +142,10 @@ func (t *tenant) judgeLoss(ack *Call, w *write, probe *Call) {
 	switch {
 	case !t.disksLostIn(writerOf(w.epoch), ack.Start):
 		t.violate(ruleSaved, "an acknowledged write is in no log and no ledger", evidence...)
-	case t.during(OldDisks, ack.Start, forever) != nil && probe != nil && disowned(probe):
+	case t.during(OldDisks, ack.Start, forever) != nil && probe != nil && probe.Code() == pb.Code_CODE_LOST:
 	case !t.lossReported:
 		t.violate(ruleLoss, "a write was lost with its disks, and no takeover has a loss window", evidence...)
 	}
-}
-
-// disowned reports whether a final read refused a lost write's token. If the write's very incarnation
-// was forgotten, the token reads as one from the future until its log has grown past it.
-func disowned(probe *Call) bool {
-	return probe.Code() == pb.Code_CODE_LOST || probe.Code() == pb.Code_CODE_NOT_CAUGHT_UP
 }
 
 func (t *tenant) learnETag(w *write, etag string, source *Call) {

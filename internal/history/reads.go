@@ -73,8 +73,7 @@ func (r *reader) checkRefused(call *Call) {
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil
 	case pb.Code_CODE_NOT_CAUGHT_UP:
-		// At rest nothing is on its way. See disowned for the one token that may still seem to be.
-		truthful = !call.Final || w.fate == lost && r.during(OldDisks, w.sent, forever) != nil
+		truthful = !call.Final // at rest nothing is on its way
 	case pb.Code_CODE_INVALID:
 		truthful = false
 	case pb.Code_CODE_TENANT_NOT_FOUND:

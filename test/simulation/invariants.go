@@ -72,21 +72,6 @@ func (r *run) checkFences() {
 	}
 }
 
-// excuseAbandonedLogs allows the one loss that needs no lost disk. A ruler that is past its budget
-// drops its log. If the deposed region then takes over with what it has, those entries can never
-// reach a ledger; but the takeover must say so with a loss window.
-func (r *run) excuseAbandonedLogs() {
-	if r.logBudgetBytes != tinyBudgetBytes {
-		return
-	}
-	call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
-	for _, t := range call.Response.GetListTakeovers().GetItems() {
-		if ruled := r.latest[t.From] > 0 || r.regionLost == t.From.Other(); ruled && len(t.LossWindows) > 0 {
-			r.history.Faults = append(r.history.Faults, &history.Fault{Kind: history.LostDisks, Target: t.From.Name(), End: r.world.Now()})
-		}
-	}
-}
-
 // checkCopies checks that all copies come to hold the same records and logs. A node answers these
 // reads from its own copy, if it has one.
 func (r *run) checkCopies() {

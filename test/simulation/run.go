@@ -83,7 +83,6 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 			return result
 		}
 	}
-	r.excuseAbandonedLogs()
 	r.checkFences()
 	result.Report = history.Check(r.history)
 	r.errs = append(r.errs, result.Report.Err())

@@ -1,0 +1,166 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// overspend writes more than the log's budget, and waits until the shard has had time to notice.
+func (c *cluster) overspend(region pb.Region, tenant string) (tokens []string) {
+	for i := range 20 {
+		tokens = append(tokens, c.must(region, put(tenant, fmt.Sprint(i), fmt.Sprintf(`"%s%*d"`, region.Name(), 100_000, i), "")).GetCommit().Token)
+	}
+	c.Run(5 * time.Second)
+	return tokens
+}
+
+func TestARulerThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.LogRetention, config.LogBudgetBytes = 2*time.Second, 1000 })
+	c.create("acme", east)
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	kept := c.overspend(west, "acme")
+	c.kill(west)
+	c.heal()
+	c.Run(10 * time.Second)
+	c.must(east, confirmDown(west))
+	c.eventually("east writes again", func() bool { return c.do(east, put("acme", "b", "1", "")).GetCommit() != nil })
+	filed := c.overspend(east, "acme")
+	epoch := c.tenant(east, "acme").Epoch
+
+	c.start(west)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		for i, token := range kept {
+			c.must(region, get("acme", fmt.Sprint(i), token))
+		}
+		equal(c, "the ledger's length", len(c.ledger(region)), 1+len(filed))
+		for _, takeover := range c.takeovers(region) {
+			equal(c, "loss windows", len(takeover.LossWindows), 0)
+		}
+	}
+	if next := c.must(east, put("acme", "b", "2", "")).GetCommit(); next.Epoch <= epoch {
+		t.Fatalf("%v follows epoch %d", next, epoch)
+	}
+}
+
+// The write's very incarnation is forgotten, and the log never grows as far as its offset.
+func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	old := c.disks(east)
+	c.cut()
+	_, others := c.leaderOf(east, "acme")
+	for _, n := range others {
+		c.restartNode(east, n)
+	}
+	c.Run(5 * time.Second)
+	var lost string
+	for range 10 {
+		lost = c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	}
+	c.restartWith(east, old)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		for range c.nodes[region] {
+			c.expect(pb.Code_CODE_LOST, region, get("acme", "a", lost))
+		}
+	}
+}
+
+// The only disk that is left holds a write that was never committed, where the others had an acknowledged one.
+func TestAnUncommittedWriteDoesNotTakeALostOnesToken(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	leader, others := c.leaderOf(east, "acme")
+	c.cut()
+	cut := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || (from == leader.peer) != (to == leader.peer) }
+	c.doAt(leader, put("acme", "a", `"never committed"`, ""))
+	c.Run(5 * time.Second)
+	lost := c.doAt(others[0], put("acme", "a", `"acknowledged"`, "")).GetCommit()
+
+	disks := c.disks(east)
+	for _, n := range others {
+		disks[slices.Index(c.nodes[east], n)] = vfs.NewCrashableMem()
+	}
+	c.restartWith(east, disks)
+	c.heal()
+	c.converge()
+	shown := c.must(east, get("acme", "a", "")).GetGet()
+	equal(c, "the record", string(shown.Value), `"never committed"`)
+	equal(c, "that it has the lost write's ETag", shown.Etag == lost.Etag, false)
+	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", lost.Token))
+}
+
+func TestANodeThatRestartsDuringACutKnowsHowOldItIs(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	began := c.Now()
+	c.cut()
+	for _, n := range c.nodes[east] {
+		c.Run(4 * time.Second)
+		c.restartNode(east, n)
+		for range 40 {
+			c.Run(250 * time.Millisecond)
+			least := (c.Now() - began - time.Second).Seconds()
+			for _, s := range n.core.Vitals().Led {
+				if s.LagSeconds < least {
+					t.Fatalf("%s reports %.1f s of lag, after more than %.1f s of a cut", n.name, s.LagSeconds, least)
+				}
+			}
+		}
+	}
+}
+
+func readLog(after uint64, mark string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east, Shard: pb.ShardOf("acme", 2), After: &after, Mark: mark}}}
+}
+
+// readPastACut returns the page of a reader in East who has been given a write that West lacks.
+func (c *cluster) readPastACut() *pb.ReadLogResponse {
+	c.create("acme", east)
+	c.cut()
+	c.must(east, put("acme", "a", "1", ""))
+	c.Run(time.Second)
+	return c.must(east, readLog(0, "")).GetReadLog()
+}
+
+func TestALogsReaderIsToldOfATakeoverInEitherRegion(t *testing.T) {
+	c := newCluster(t)
+	page := c.readPastACut()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	for _, mark := range []string{"", page.Mark} {
+		c.expect(pb.Code_CODE_STRANDED, west, readLog(page.End, mark))
+	}
+	c.heal()
+	c.start(east)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		for _, mark := range []string{"", page.Mark} {
+			next := c.must(region, readLog(page.End, mark)).GetReadLog().Items[0]
+			equal(c, "the next entry", fmt.Sprint(next.Kind, " ", next.Cut), fmt.Sprint("rejoin ", page.End-1))
+		}
+	}
+}
+
+func TestALogsReaderIsToldThatAReseedRewoundIt(t *testing.T) {
+	c := newCluster(t)
+	page := c.readPastACut()
+	c.restartWith(east, nil)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.expect(pb.Code_CODE_LOST, region, readLog(page.End, page.Mark))
+	}
+}
