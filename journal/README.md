@@ -22,6 +22,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers
 - [What a node pays for size](what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
+- [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
+- [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
 - [The client](client-and-packets.md): few packets, and no timer for each call
 
 ## Interfaces

@@ -27,9 +27,8 @@ others make 2,000 reads and 400 writes a second through another client. The coun
 | Lists of 20 | 364,872 | 602,147 | 0 | 66 ms | 93 ms |
 | Writes | 252,314 | 497,238 | 0 | 24 ms | 196 ms |
 
-Nobody else was refused, and the directory kept its leader. But the others do wait behind the flood: admission is fair and the queues are first come, first
-served, and a lone flooder may fill a whole limit. Capping it at an eighth should cut that wait, but would also shed a busy, honest tenant whose leader has stalled for two seconds.
-That trade has not been measured.
+Nobody else was refused, and the directory kept its leader. But the others did wait behind the flood: admission is fair and the queues are first come, first
+served, and a lone flooder may fill a whole limit. For writes that was mended behind the gates, by [waiting in front of Raft](admission.md).
 
 **The client's half.** It retries a shed call only out of a budget, a tenth of its successes. Other retries pause for a fifth of the call's age, up to a second. A fixed
 pause of 250 ms would not do: ten seconds into a region's death, 125,000 waiting writes would send the survivor half a million attempts a second.
