@@ -24,12 +24,13 @@ const (
 	comfortable = 0.6
 )
 
-// Govern sets GOMAXPROCS until ctx ends, never above what it was.
+// Govern sets GOMAXPROCS until ctx ends, never above what it was. It leaves a two-core machine
+// alone: there the network takes much of one core, and a single thread that waits for it stops everything.
 func Govern(ctx context.Context) {
 	g := governor{most: runtime.GOMAXPROCS(0)}
 	g.threads = g.most
 	defer runtime.GOMAXPROCS(g.most)
-	for began, spent := time.Now(), cpuTime(); ctx.Err() == nil && g.most > 1; {
+	for began, spent := time.Now(), cpuTime(); ctx.Err() == nil && g.most > 2; {
 		time.Sleep(period)
 		took, used := time.Since(began), cpuTime()-spent
 		began, spent = began.Add(took), spent+used
