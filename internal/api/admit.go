@@ -11,18 +11,21 @@ import (
 
 // pass is what an admitted request holds until it is answered.
 type pass struct {
-	tally   *tally
-	arrived time.Time
-	writes  bool
-	share   share
-	pending *gate
-	weight  int
+	tally    *tally
+	arrived  time.Time
+	writes   bool
+	both     bool // a commit that waits for both regions
+	hasToken bool // a get at or after a token
+	share    share
+	pending  *gate
+	weight   int
 }
 
 // admit is the one way in. An admitted request must be given to submitted once the backend's Submit
 // has returned, and to answered once it has replied.
 func (s *Server) admit(caller *pb.Credential, request *pb.Request, now time.Time) (pass, *pb.Error) {
 	p := pass{tally: s.meter.tallyOf(request), arrived: now, writes: request.Writes(), share: s.gates.shareOf(request.Tenant())}
+	p.both, p.hasToken = request.GetCommit().GetBoth(), request.GetGet().GetAfter() != ""
 	refusal := auth.Authorize(caller, request)
 	if refusal == nil {
 		refusal = validate(request)
@@ -73,7 +76,7 @@ func (s *Server) answered(p *pass, response *pb.Response, held int) (_ *pb.Respo
 		size = response.SizeVT()
 	}
 	s.unsent.Add(int64(size))
-	p.tally.observe(response.GetError().GetCode(), time.Since(p.arrived))
+	p.tally.observe(response.GetError().GetCode(), journeyOf(p, response, s.config.Region), time.Since(p.arrived))
 	return response, size
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"tidewell.dev/homeport/internal/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -25,7 +26,37 @@ type meter struct {
 type tally struct {
 	operation string
 	byCode    []atomic.Uint64 // CODE_UNSPECIFIED counts successes
-	latency   func() prometheus.Observer
+	latency   [len(journeyNames)]func() prometheus.Observer
+}
+
+// journey parts latencies that mean different things. One write in a hundred that crosses the link would
+// otherwise make the p99 a round trip, and hide what the region itself is doing.
+type journey int
+
+const (
+	near    journey = iota
+	far             // a write or a get that may have had to wait for the other region
+	refused         // any error, which does not say how far it went
+)
+
+var journeyNames = [...]string{near: "near", far: "far", refused: "refused"}
+
+// journeyOf judges an answered request in the given region.
+func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
+	elsewhere := func(epoch uint64) bool { return ownership.OwnerOf(epoch) != here }
+	switch body := response.Body.(type) {
+	case *pb.Response_Error:
+		return refused
+	case *pb.Response_Commit:
+		if p.both || elsewhere(body.Commit.Epoch) {
+			return far
+		}
+	case *pb.Response_Get:
+		if p.hasToken && elsewhere(body.Get.Epoch) {
+			return far
+		}
+	}
+	return near
 }
 
 // latencyBounds run from 100 µs to 26 s, each √2 times the last.
@@ -33,11 +64,15 @@ var latencyBounds = prometheus.ExponentialBucketsRange(100e-6, 100e-6*(1<<18), 3
 
 func newMeter(registry *prometheus.Registry, gates *gates) *meter {
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "homeport_request_duration_seconds", Help: "From a request's arrival to its answer, if it was admitted.", Buckets: latencyBounds,
-	}, []string{"operation"})
+		Name: "homeport_request_duration_seconds", Buckets: latencyBounds,
+		Help: "From an admitted request's arrival to its answer. The path is near, far (a write or get that may wait for the other region) or refused.",
+	}, []string{"operation", "path"})
 	newTally := func(operation string) *tally {
-		return &tally{operation: operation, byCode: make([]atomic.Uint64, len(pb.Code_name)),
-			latency: sync.OnceValue(func() prometheus.Observer { return latency.WithLabelValues(operation) })}
+		t := &tally{operation: operation, byCode: make([]atomic.Uint64, len(pb.Code_name))}
+		for by, name := range journeyNames {
+			t.latency[by] = sync.OnceValue(func() prometheus.Observer { return latency.WithLabelValues(operation, name) })
+		}
+		return t
 	}
 	m := &meter{
 		tallies: map[reflect.Type]*tally{}, unknown: newTally("unknown"),
@@ -74,9 +109,9 @@ func (t *tally) count(code pb.Code) {
 	}
 }
 
-func (t *tally) observe(code pb.Code, took time.Duration) {
+func (t *tally) observe(code pb.Code, by journey, took time.Duration) {
 	t.count(code)
-	t.latency().Observe(took.Seconds())
+	t.latency[by]().Observe(took.Seconds())
 }
 
 // Describe is part of prometheus.Collector.
@@ -134,12 +169,12 @@ type recent struct {
 	turned       time.Time
 }
 
-// p99 is in seconds, over the last recentTime to twice that if it is asked so often.
+// p99 is of near requests, in seconds, over the last recentTime to twice that if it is asked so often.
 func (r *recent) p99(now time.Time) float64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var metric dto.Metric
-	_ = r.tally.latency().(prometheus.Metric).Write(&metric) // A histogram's Write cannot fail.
+	_ = r.tally.latency[near]().(prometheus.Metric).Write(&metric) // A histogram's Write cannot fail.
 	if now.Sub(r.turned) >= recentTime {
 		r.older, r.newer, r.turned = r.newer, metric.Histogram, now
 	}

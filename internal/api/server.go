@@ -41,6 +41,8 @@ type Config struct {
 	Backend Backend
 	// Node is this node's name.
 	Node string
+	// Region is this node's region.
+	Region pb.Region
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
 	// TLS secures both protocols. Nil means plain text.

@@ -37,6 +37,7 @@ const drainWait = 3 * time.Second
 type node struct {
 	*base
 	config  Config
+	region  pb.Region
 	token   string
 	traffic traffic
 	core    atomic.Pointer[core.Core]
@@ -48,8 +49,8 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	n := &node{config: c}
-	region, _ := pb.ParseRegion(c.Region)
-	if n.base, err = newBase(c.Common, machine.Site(region)); err != nil {
+	n.region, _ = pb.ParseRegion(c.Region)
+	if n.base, err = newBase(c.Common, machine.Site(n.region)); err != nil {
 		return err
 	}
 	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
@@ -131,7 +132,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 		return errors.Join(err, httpListener.Close())
 	}
 	server := api.New(api.Config{
-		Backend: running, Node: n.Name, AdminToken: n.token,
+		Backend: running, Node: n.Name, Region: n.region, AdminToken: n.token,
 		TLS: n.forClients(), Registry: n.registry, Log: n.log, Console: console.Handler(),
 	})
 	n.traffic.server.Store(server)

@@ -12,10 +12,18 @@ import pb "tidewell.dev/homeport/proto/homeportv1"
 // NextEpoch returns the first epoch after the given one that belongs to owner. East has the odd
 // epochs and West the even ones, so that even rival takeovers never give one epoch two writers.
 func NextEpoch(after uint64, owner pb.Region) uint64 {
-	if next := after + 1; (next%2 == 1) == (owner == pb.East) {
+	if next := after + 1; OwnerOf(next) == owner {
 		return next
 	}
 	return after + 2
+}
+
+// OwnerOf returns the region that an epoch belongs to.
+func OwnerOf(epoch uint64) pb.Region {
+	if epoch%2 == 1 {
+		return pb.East
+	}
+	return pb.West
 }
 
 // Order tells a shard to hand tenants over in a planned move.

@@ -1314,7 +1314,7 @@ type NodeTraffic struct {
 	Writes  uint64                 `protobuf:"varint,2,opt,name=writes,proto3" json:"writes,omitempty"`
 	Reads   uint64                 `protobuf:"varint,3,opt,name=reads,proto3" json:"reads,omitempty"`
 	Refused uint64                 `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`
-	// Over the last few seconds.
+	// Over the last few seconds, leaving out refusals and what may have waited for the other region.
 	WriteP99Ms    float64 `protobuf:"fixed64,5,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
 	ReadP99Ms     float64 `protobuf:"fixed64,6,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
 	CpuSeconds    float64 `protobuf:"fixed64,7,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
