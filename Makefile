@@ -105,3 +105,12 @@ fuzz:
 		echo "$$file: $${declaration#func }"; \
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done
+
+.PHONY: audit
+
+# A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
+audit: BASE_PORT ?= 8100
+audit: build
+	go build -o bin/audit ./audit
+	audit/run witness $(BASE_PORT)
+	audit/run two-sites $(BASE_PORT)

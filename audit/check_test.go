@@ -1,0 +1,148 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The sample is a real record, of a cut, a takeover and its ledger.
+func sample(t *testing.T) ([]*call, faults) {
+	t.Helper()
+	calls, err := readRecord("testdata/record.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	faults, err := readFaults("testdata/faults")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return calls, faults
+}
+
+func TestATrueRecordPasses(t *testing.T) {
+	var out strings.Builder
+	if err := check(sample(t)).report(&out); err != nil {
+		t.Fatal(out.String())
+	}
+}
+
+// A lie changes some calls of the sample into what a broken system would have answered.
+type lie struct {
+	rule string
+	in   func(*call) bool
+	tell func(*call)
+}
+
+func kind(name string) func(*call) bool {
+	return func(k *call) bool { return k.Kind == name && k.ok() && !k.Final }
+}
+
+func final(name string) func(*call) bool {
+	return func(k *call) bool { return k.Kind == name && k.Final }
+}
+
+func code(name string) func(*call) bool {
+	return func(k *call) bool { return k.answer().Code == name }
+}
+
+func swap(from, to string) func(*call) {
+	return func(k *call) { k.Body = strings.ReplaceAll(k.Body, from, to) }
+}
+
+func fail(code string) func(*call) {
+	return func(k *call) { k.Status, k.Body = 503, `{"code":"`+code+`","outcome":"not_applied"}` }
+}
+
+func later(by time.Duration) func(*call) {
+	return func(k *call) { k.Start, k.End = k.Start.Add(by), k.End.Add(by) }
+}
+
+func TestEveryRuleCatchesALie(t *testing.T) {
+	calls, faults := sample(t)
+	truth := check(calls, faults)
+	versionOf := func(k *call) *version {
+		if t := truth.tenants[k.Tenant]; t != nil && k.ok() {
+			return t.tokens[k.Token]
+		}
+		return nil
+	}
+	stranded := func(k *call) bool { return k.Kind == "write" && versionOf(k) != nil && versionOf(k).stranded }
+	early := func(name string) func(*call) bool {
+		return func(k *call) bool { return kind(name)(k) && k.End.Before(faults[0].start) }
+	}
+	newestToken := func(k *call) {
+		trunk := truth.tenants[k.Tenant].trunk
+		k.After = trunk[len(trunk)-1].token
+	}
+	lies := []lie{
+		{"P1 an acknowledged write is in force or in the ledger", code("owner_unreachable"), func(k *call) { k.Status, k.Body = 200, `{"epoch":1,"seq":1}` }},
+		{"P1 a write saved in both regions stays in force", stranded, func(k *call) { k.Write.Both = true }},
+		{"P1 a stranded write is in the ledger once", final("ledger"), swap(`"items"`, `"dropped"`)},
+		{"P1 takeovers count what they stranded", final("takeovers"), swap(`"stranded_writes":`, `"stranded_writes":1`)},
+		{"P1 a ledger item has the right before, value and current", final("ledger"), swap(`"before"`, `"forgotten"`)},
+		{"P1 a ledger item's state is true", final("ledger"), swap(`"open"`, `"discarded"`)},
+		{"P1 an unforced replay overwrites nothing", func(k *call) bool { return k.Force }, func(k *call) { k.Force = false }},
+		{"P1 the token of an undone write says so", final("get"), fail("not_caught_up")},
+		{"P1 a created tenant exists once, or is counted as undone", final("tenants"), swap(`"items"`, `"dropped"`)},
+		{"P2 an epoch is written by its own region", final("log"), swap(`"epoch":2`, `"epoch":3`)},
+		{"P2 no write is acknowledged under a stale epoch", stranded, later(time.Minute)},
+		{"P2 Homeport-Epoch is obeyed", kind("write"), func(k *call) { k.Write.Epoch = 1 }},
+		{"P3 no gap or duplicate in a tenant's order", final("log"), swap(`"seq":3,`, `"seq":2,`)},
+		{"P3 a write is applied once", final("log"), swap(`"stranded":true`, `"stranded":false`)},
+		{"P3 what is applied is what was sent, byte for byte", final("log"), swap(`,  "key"`, `,"key"`)},
+		{"P3 writes are ordered as they happened", early("write"), later(10 * time.Second)},
+		{"P3 a repeat gets the first answer", kind("write"), func(k *call) { swap(`"token":"`, `"token":"`+k.Node)(k) }},
+		{"P3 a token names one write", kind("write"), func(k *call) { swap(k.Token, "same")(k) }},
+		{"P3 a write's condition was true", kind("write"), func(k *call) { k.Write.Cond = "*" }},
+		{"P3 a failed condition was false", early("write"), func(k *call) {
+			fail("precondition_failed")(k)
+			k.Write.Cond, k.Write.Ops[0].Key = "*", "never-written"
+		}},
+		{"P3 a read shows one prefix of the order", kind("list"), swap(`"key":"a","value"`, `"key":"b","value"`)},
+		{"P3 a read shows one prefix of the order", kind("get"), later(-10 * time.Second)},
+		{"P3 a read shows one prefix of the order", func(k *call) bool { return k.Kind == "list" && versionOf(k) != nil && versionOf(k).stranded }, func(k *call) { k.Region = other(k.Region) }},
+		{"P3 a version has one ETag", kind("list"), swap(`"etag":"`, `"etag":"x`)},
+		{"P3 a token gives read-your-writes", early("list"), newestToken},
+		{"P3 a token gives read-your-writes", early("get"), newestToken},
+		{"P3 a token is refused for a true reason", kind("get"), fail("stranded")},
+		{"P3 a log's entries never change", kind("log"), swap(`"seq":`, `"seq":1`)},
+		{"P4 a refused write is never applied", early("write"), fail("unavailable")},
+		{"P4 an error to a write says its outcome", code("owner_unreachable"), swap(`"outcome"`, `"other"`)},
+		{"P4 no write crosses a cut, then or later", kind("write"), func(k *call) { k.Region = other(k.Region) }},
+		{"P4 reads are served in a cut", kind("get"), fail("unavailable")},
+		{"P4 owned writes are served in a cut", kind("write"), fail("fenced")},
+		{"P4 a far write is answered within a second", code("owner_unreachable"), func(k *call) { k.End = k.End.Add(time.Second) }},
+		{"P4 a far write is refused once the link is down", code("owner_unreachable"), swap("not_applied", "unknown")},
+		{"P4 a cut and its lag are reported", kind("status"), swap(`"lag_seconds"`, `"other"`)},
+		{"P5 both regions hold the same", final("digest"), func(k *call) { swap(`"digest":"`, `"digest":"`+k.Region)(k) }},
+		{"P5 the final records are what the writes in force leave", early("list"), func(k *call) { k.Final = true }},
+		{"P6 a restarted node shows no less than before", func(k *call) bool { return early("list")(k) && k.answer().Seq == 0 }, later(time.Minute)},
+	}
+	for rule := range truth.rules {
+		if !slices.ContainsFunc(lies, func(l lie) bool { return l.rule == rule }) {
+			t.Errorf("no lie tests %q", rule)
+		}
+	}
+	for _, l := range lies {
+		told := make([]*call, len(calls))
+		for i, k := range calls {
+			if told[i] = k; l.in(k) {
+				told[i] = k.clone()
+				l.tell(told[i])
+			}
+		}
+		if tally := check(told, faults).rules[l.rule]; tally == nil || tally.broken == 0 {
+			t.Errorf("%q did not catch its lie", l.rule)
+		}
+	}
+}
+
+func (k call) clone() *call {
+	if k.Write != nil {
+		w := *k.Write
+		w.Ops, k.Write = slices.Clone(w.Ops), &w
+	}
+	return &k
+}

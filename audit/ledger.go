@@ -1,0 +1,56 @@
+package main
+
+import "slices"
+
+// checkLedger demands one true item for each stranded write, resolved only as clients asked.
+func (j *judge) checkLedger(t *tenant) {
+	filed := map[*version]int{}
+	last := t.trunk[len(t.trunk)-1]
+	for _, item := range t.ledger {
+		v := t.at(placeOf(item))
+		filed[v]++
+		right := v.stranded && item.IdempotencyKey == v.id && (v.token == "" || v.token == item.Token) && len(item.Ops) == len(v.ops)
+		for _, o := range item.Ops {
+			right = right && string(o.Value) == v.doc(o.Key) && string(o.Before) == v.parent.doc(o.Key) && string(o.Current) == last.doc(o.Key)
+		}
+		j.demand("P1 a ledger item has the right before, value and current", right, item.ID, v.place)
+		j.checkResolution(t, item, v)
+	}
+	for _, v := range t.branches {
+		j.demand("P1 a stranded write is in the ledger once", filed[v] == 1, v.place)
+	}
+}
+
+func (j *judge) checkResolution(t *tenant, item answer, v *version) {
+	var again *version
+	for _, later := range t.applied[v.id] {
+		if later != v && !later.stranded {
+			again = later
+		}
+	}
+	replays, discards := t.decisions(item, "replay"), t.decisions(item, "discard")
+	fair := map[string]bool{
+		"open":       again == nil,
+		"replayed":   again != nil && len(replays) > 0,
+		"discarded":  len(discards) > 0,
+		"superseded": again != nil && len(t.attempts[v.id]) > 1 || len(t.applied[v.id]) > 2,
+	}[item.State]
+	j.demand("P1 a ledger item's state is true", fair, item.ID, item.State, v.place)
+	j.facts["ledger items "+item.State]++
+
+	forced := slices.ContainsFunc(replays, func(k *call) bool { return k.Force })
+	if item.State == "replayed" && again != nil && !forced {
+		unchanged := !slices.ContainsFunc(item.Ops, func(o itemOp) bool { return again.parent.doc(o.Key) != string(o.Before) })
+		j.demand("P1 an unforced replay overwrites nothing", unchanged, replays, again.place)
+	}
+}
+
+// decisions returns the replays or discards of an item that may have been carried out.
+func (t *tenant) decisions(item answer, kind string) (calls []*call) {
+	for _, k := range t.calls {
+		if k.Kind == kind && k.Subject == item.ID && !k.refused() {
+			calls = append(calls, k)
+		}
+	}
+	return calls
+}

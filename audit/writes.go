@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+)
+
+// checkAcknowledged finds each acknowledged write in the tree.
+func (j *judge) checkAcknowledged(t *tenant) {
+	for _, k := range t.calls {
+		if k.Kind != "write" || k.Status == 0 {
+			continue
+		}
+		a, w := k.answer(), k.Write
+		if !k.ok() {
+			j.demand("P4 an error to a write says its outcome", a.Outcome == "not_applied" || a.Outcome == "unknown", k)
+			if a.Code == "stale_epoch" {
+				j.demand("P2 Homeport-Epoch is obeyed", w.Epoch != 0 && a.Epoch != w.Epoch && a.Owner == writer(a.Epoch), k)
+			}
+			continue
+		}
+		v := t.at(place{w.ID, a.Epoch, a.Seq})
+		known, seen := t.tokens[a.Token]
+		j.demand("P3 a token names one write", !seen || known == v, k)
+		t.tokens[a.Token] = v
+		if w.Both {
+			j.demand("P1 a write saved in both regions stays in force", v != nil && !v.stranded, k)
+		}
+		if region := writer(a.Epoch); v == nil && j.faults.excuse(k, "lost-disks", region) {
+			j.facts["acknowledgements lost with a region's disks"]++
+			j.demand("P1 a loss is reported", j.reportsLoss(region), k)
+			continue
+		}
+		if !j.demand("P1 an acknowledged write is in force or in the ledger", v != nil, k) {
+			continue
+		}
+		if v.token != "" {
+			j.demand("P3 a repeat gets the first answer", v.token == a.Token && v.etag == a.ETag, k, v.token)
+		}
+		v.token, v.etag = a.Token, a.ETag
+	}
+}
+
+func (j *judge) reportsLoss(region string) bool {
+	return slices.ContainsFunc(j.final("east", "takeovers"), func(t answer) bool { return t.From == region && len(t.LossWindows) > 0 })
+}
+
+// checkApplied asks of each write in the tree whether it had the right to be there.
+func (j *judge) checkApplied(t *tenant) {
+	for id, versions := range t.applied {
+		tries := t.attempts[id]
+		inForce := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.stranded })
+		j.demand("P3 a write is applied once", len(inForce) <= 1, id)
+		for _, v := range versions {
+			if !j.demand("P3 what is applied is what was sent, byte for byte", len(tries) > 0 && slices.Equal(v.ops, tries[0].Write.Ops), v.place) {
+				continue
+			}
+			if t.replayed(v) {
+				continue
+			}
+			w := tries[0].Write
+			if w.Epoch != 0 {
+				j.demand("P2 Homeport-Epoch is obeyed", v.epoch == w.Epoch, tries[0], v.place)
+			}
+			if w.Cond != "" {
+				j.demand("P3 a write's condition was true", t.mayHold(w, v.parent), tries[0], v.place)
+			}
+		}
+	}
+	for id, tries := range t.attempts {
+		if !slices.ContainsFunc(tries, func(k *call) bool { return !k.refused() }) {
+			j.demand("P4 a refused write is never applied", len(t.applied[id]) == 0, tries[0])
+		}
+	}
+}
+
+// replayed says that the version may come from the ledger, and not from its client.
+func (t *tenant) replayed(v *version) bool {
+	return len(t.applied[v.id]) > 1 && slices.ContainsFunc(t.ledger, func(item answer) bool {
+		return item.IdempotencyKey == v.id && item.Epoch < v.epoch && len(t.decisions(item, "replay")) > 0
+	})
+}
+
+// mayHold says that a write's condition can have been true of a version. An ETag that no client saw could be any.
+func (t *tenant) mayHold(w *write, v *version) bool {
+	by := v.records[w.Ops[0].Key]
+	if by == nil || w.Cond == "*" {
+		return by == nil && w.Cond == "*"
+	}
+	return cmp.Or(by.etag, w.Cond) == w.Cond
+}
+
+// checkOrder holds writes to real time: nothing that is sent may land behind what a client already knew.
+func (j *judge) checkOrder(t *tenant) {
+	var epochMarks, seqMarks []mark
+	for _, k := range t.calls {
+		if k.ok() && (k.Kind == "write" || k.Kind == "list") {
+			a := k.answer()
+			// An epoch that began in lost or falsely promoted hands may never have reached the other region.
+			if !j.faults.excuse(k, "lost-disks", k.Region) {
+				epochMarks = append(epochMarks, mark{k, a.Epoch})
+			}
+			if v := t.tokens[a.Token]; k.Kind == "write" && v != nil && !v.stranded {
+				seqMarks = append(seqMarks, mark{k, v.seq})
+			}
+		}
+	}
+	epochs, seqs := tideOf(epochMarks), tideOf(seqMarks)
+	for _, k := range t.calls {
+		if k.Kind != "write" {
+			continue
+		}
+		a, first := k.answer(), t.attempts[k.Write.ID][0]
+		if a.Code == "precondition_failed" {
+			j.demand("P3 a failed condition was false", j.faults.excuse(k, "lost-disks", "") || t.any(k, "", seqs.before(k.Start).height, func(v *version) bool {
+				by := v.records[k.Write.Ops[0].Key]
+				return !t.mayHold(k.Write, v) || by != nil && by.etag == ""
+			}), k)
+		}
+		if !k.ok() {
+			continue
+		}
+		v := t.tokens[a.Token]
+		inForce := v != nil && !v.stranded
+		since := k.Start
+		if inForce {
+			since = first.Start // a repeat rightly gets an old answer
+			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(since).height, seqs.before(since).by, k)
+		}
+		if known := epochs.before(since); a.Epoch < known.height && j.faults.excuse(k, "false-word", "") {
+			j.facts["stale epochs acknowledged after a false confirm_down"]++
+		} else {
+			j.demand("P2 no write is acknowledged under a stale epoch", a.Epoch >= known.height, known.by, k)
+		}
+	}
+}
