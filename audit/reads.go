@@ -108,12 +108,12 @@ func (j *judge) checkToken(t *tenant, k *call) {
 		return
 	}
 	const rule = "P3 a token is refused for a true reason"
-	switch code := k.answer().Code; {
-	case code == "lost":
+	switch k.answer().Code {
+	case "lost":
 		j.demand(rule, after == nil, k)
-	case code == "stranded":
+	case "stranded":
 		j.demand(rule, after == nil || after.stranded, k)
-	case code == "invalid" || code == "tenant_not_found":
+	case "invalid", "tenant_not_found":
 		j.demand(rule, false, k)
 	}
 	if k.Final || after == nil && (k.ok() || k.Status == 404) && !j.faults.excuse(k, "lost-disks", k.Region) {
