@@ -139,6 +139,26 @@ func TestEveryRuleCatchesALie(t *testing.T) {
 	}
 }
 
+// These rules speak only of faults that the sample does not have, so here it is the faults that lie.
+func TestRulesOfOtherFaults(t *testing.T) {
+	calls, _ := sample(t)
+	start, end := calls[0].Start, calls[len(calls)-1].End
+	for _, k := range calls {
+		if k.Final && k.Kind == "log" {
+			k.Body = "{}"
+		}
+	}
+	j := check(calls, faults{{start, end, "isolate", "west"}})
+	for _, rule := range []string{"P2 an isolated region stops writing within 5 s", "P4 an isolated region serves reads, marked unconfirmed"} {
+		if j.rules[rule].broken == 0 {
+			t.Errorf("%q passed a region that was not fenced", rule)
+		}
+	}
+	if check(calls, faults{{start, end, "lost-disks", "east"}}).rules["P1 a loss is reported"].broken == 0 {
+		t.Error("a loss that no takeover reports was allowed")
+	}
+}
+
 func (k call) clone() *call {
 	if k.Write != nil {
 		w := *k.Write

@@ -143,6 +143,7 @@ func (c *client) exchange(k *call, method, address, body string) error {
 	if err == nil {
 		k.Status, k.Body = response.StatusCode, string(text)
 		k.ETag, k.Token = response.Header.Get("ETag"), response.Header.Get("Homeport-Token")
+		k.Unconfirmed = response.Header.Get("Homeport-Unconfirmed") == "true"
 	}
 	return err
 }

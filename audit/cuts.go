@@ -7,7 +7,7 @@ import (
 
 func (j *judge) checkCuts() {
 	for _, f := range j.faults {
-		if f.kind != "cut" {
+		if f.kind != "cut" && f.kind != "isolate" {
 			continue
 		}
 		calls := slices.DeleteFunc(slices.Clone(j.calls), func(k *call) bool { return !f.surrounds(k) })
@@ -16,8 +16,26 @@ func (j *judge) checkCuts() {
 				j.checkNotQueued(k)
 			}
 		}
-		if j.faults.alone(f) {
+		switch {
+		case !j.faults.alone(f):
+		case f.kind == "cut":
 			j.checkService(f, calls)
+		default:
+			j.checkFenced(f, calls)
+		}
+	}
+}
+
+// checkFenced judges an isolated region from when its lease must have run out.
+func (j *judge) checkFenced(isolation fault, calls []*call) {
+	for _, k := range calls {
+		if k.Region != isolation.target || k.Start.Sub(isolation.start) < 5*time.Second {
+			continue
+		}
+		if k.Kind == "write" {
+			j.demand("P2 an isolated region stops writing within 5 s", !k.ok(), k)
+		} else if k.Kind == "list" && k.After == "" {
+			j.demand("P4 an isolated region serves reads, marked unconfirmed", k.ok() && k.Unconfirmed, k)
 		}
 	}
 }

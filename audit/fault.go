@@ -12,6 +12,7 @@ import (
 // clock. The target is a node, a region, or "-". These kinds change what is demanded:
 //
 //	cut         the regions cannot reach each other for all of this time
+//	isolate     a cut, in which the target region cannot reach the witness either
 //	restart     the target was stopped by START, and nothing of it ran again until END
 //	false-word  an operator confirmed a live region down, so P2 is not promised
 //	lost-disks  what the target region acknowledged in this time may be gone with its disks

@@ -36,6 +36,8 @@ type call struct {
 	ETag   string `json:",omitempty"`
 	Token  string `json:",omitempty"`
 	Body   string `json:",omitempty"`
+
+	Unconfirmed bool `json:",omitempty"`
 }
 
 // A write is what a client wants saved, however often it asks. Its ID is its idempotency key, and is
