@@ -9,7 +9,8 @@ If %[2]s has, both regions will write the same tenants until they meet, and one 
 end in the ledger.`,
 	"disks": `You are saying that the disks of the nodes now up in %[1]s are current. Their shards will go on
 without the absent nodes. If one of those disks is an old copy, the writes that it shared only with an
-absent node will be lost.`,
+absent node will be lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
+will go on with what they had before, or empty, and report a loss window.`,
 }
 
 func vouchCommand() *cobra.Command {
@@ -19,7 +20,8 @@ func vouchCommand() *cobra.Command {
 		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
 
   region   it restarted as a whole, or lost its lease, and cannot reach the other region
-  disks    shards restarted with one of their three copies missing for good`,
+  disks    shards restarted with one of their three copies missing for good, or were being re-seeded
+           by a region that is gone for good`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
 		ValidArgs: []string{"region", "disks"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),

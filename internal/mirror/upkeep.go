@@ -21,6 +21,19 @@ type upkeep struct {
 	tending bool
 	ticked  machine.Instant
 	grown   uint64 // bytes added to the outbox since then
+	// vouchedFor is the directory's term in which an operator said that the twin is gone for good.
+	vouchedFor uint64
+}
+
+// VouchDisks is an operator's word that this region's disks are all that is left. Where the region
+// has taken over from a ruler that was re-seeding a shard, the shard stops waiting for it.
+func (mr *Mirror) VouchDisks() {
+	standing := mr.lease.Standing()
+	for _, s := range mr.streams {
+		if standing.Deposed == mr.region.Other() && !standing.LinkUp && s.shard.Account().AwaitsSeed() {
+			s.vouchedFor = standing.Term
+		}
+	}
 }
 
 func (s *stream) tend(standing lease.Standing) {
@@ -30,10 +43,13 @@ func (s *stream) tend(standing lease.Standing) {
 	a := s.shard.Account()
 	ruling := standing.Ripe && standing.Ruler == a.Region
 	term := ownership.TermOf(standing.Term, a.Region)
+	twinGone := !standing.LinkUp && !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter
+	if s.heardWithin(aloneAfter) {
+		s.vouchedFor = 0
+	}
 	// With the twin gone, an operator's word or the region's own takeover stands in for the twin's.
 	// Only the operator's will do for a shard that has nothing.
-	alone := !standing.LinkUp && !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter &&
-		(standing.Vouched || ruling && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	alone := twinGone && (standing.Vouched || ruling && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		s.undo()
@@ -41,6 +57,9 @@ func (s *stream) tend(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
 	case ruling && uint64(term) > a.Term && (a.Readable() || alone && a.MayTakeOver()):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
+	case ruling && uint64(term) > a.Term && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
+		takeover := &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason, VouchedIncarnation: s.m.Random() | 1}
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
 		s.tick(standing)
 	}

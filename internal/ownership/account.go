@@ -38,6 +38,9 @@ func (a *Account) MayTakeOver() bool {
 	return !a.Hollow && (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_SURRENDERED)
 }
 
+// AwaitsSeed reports whether only the twin's snapshot, or else an operator, can make it sound again.
+func (a *Account) AwaitsSeed() bool { return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() }
+
 // CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself.
 func (a *Account) CatchingUp() bool { return Term(a.Term).Ruler() != a.Region && !a.heardThisTerm() }
 

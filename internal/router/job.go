@@ -111,6 +111,7 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 		}
 		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
 		r.host.VouchDisks()
+		r.Mirror.VouchDisks()
 		answer(&routerpb.Answer{})
 	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == uint32(replica.DirectoryGroup)):
 		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {

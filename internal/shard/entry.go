@@ -54,6 +54,7 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTenants(e.Handovers), UnixMs: e.UnixMs,
 		})
+		c.recordLoss(e)
 		c.restated = true
 	case shardpb.Kind_KIND_REJOIN:
 		c.recordLoss(e)

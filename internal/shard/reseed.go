@@ -153,13 +153,8 @@ func (c *change) seed(s *shardpb.Seed) Result {
 	}
 	c.restated = true
 	if s.Piece == 0 {
-		c.deleteRange(c.keys, past(c.keys))
-		a.Phase, a.Hollow, a.Outbox, a.Inbox = ownership.Phase_PHASE_SEEDING, true, &ownership.Log{}, &ownership.Log{}
-		a.UndoFloor, a.SalvagedAt = 0, 0
-		state.Dictionary, state.SentDictionaries = 0, nil
-		state.Snapshot, state.Common, state.InboxCommon, state.StrandedOpen = s.Snapshot, 0, 0, 0
-		c.shard.sieve = &sieve{}
-		c.reloadTenants()
+		c.wipe()
+		a.Phase, state.Snapshot = ownership.Phase_PHASE_SEEDING, s.Snapshot
 	}
 	state.NextPiece = s.Piece + 1
 	for i, key := range s.Keys {
@@ -172,6 +167,30 @@ func (c *change) seed(s *shardpb.Seed) Result {
 		c.adopt(s.State.CloneVT())
 	}
 	return Result{}
+}
+
+func (c *change) wipe() {
+	a, state := c.account, c.state
+	c.deleteRange(c.keys, past(c.keys))
+	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
+	state.Dictionary, state.SentDictionaries = 0, nil
+	state.Common, state.InboxCommon, state.StrandedOpen = 0, 0, 0
+	c.shard.sieve = &sieve{}
+	c.reloadTenants()
+}
+
+// abandonReseed leaves the shard with what it had before, or with nothing if the snapshot had begun
+// to replace that: part of a snapshot is no prefix of any tenant's order. It returns what is given up.
+func (c *change) abandonReseed(incarnation uint64) *pb.LossWindow {
+	a, state := c.account, c.state
+	if a.Hollow {
+		c.wipe()
+		state.Takeovers, state.Milestones, state.Orders = nil, nil, nil
+	}
+	a.Incarnation, a.Cut, state.NextPiece = incarnation, a.Inbox.End, 0
+	var last shardpb.Entry // which may have been trimmed; then the window has no known start
+	c.load(c.entry(c.here.Other(), a.Inbox.End), &last)
+	return &pb.LossWindow{Log: pb.LogName(c.here.Other(), c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: last.UnixMs, ToUnixMs: c.unixMs}
 }
 
 // adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
@@ -207,9 +226,10 @@ func (c *change) takeover(term uint64) *takeoverRecord {
 	return nil
 }
 
-func (c *change) recordLoss(rejoin *shardpb.Entry) {
-	if t := c.takeover(rejoin.Term); t != nil && rejoin.Loss != nil {
+// recordLoss keeps the loss window of an entry that opens a term.
+func (c *change) recordLoss(e *shardpb.Entry) {
+	if t := c.takeover(e.Term); t != nil && e.Loss != nil {
 		t.Loss, c.restated = &pb.LossWindow{}, true
-		c.check(t.Loss.UnmarshalVT(codec.Encode(rejoin.Loss)))
+		c.check(t.Loss.UnmarshalVT(codec.Encode(e.Loss)))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/ownership"
 	"tidewell.dev/homeport/internal/replica"
 	"tidewell.dev/homeport/internal/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 type takeoverRecord = shardpb.TakeoverRecord
@@ -55,7 +56,7 @@ func (c *change) meet(m *shardpb.Meet) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
 	case ownership.TakeOver:
-		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed)
+		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed, nil)
 	}
 	c.restated = true
 }
@@ -63,20 +64,25 @@ func (c *change) meet(m *shardpb.Meet) {
 // takeOverRegion is this shard's part of the directory's decision.
 func (c *change) takeOverRegion(t *shardpb.Takeover) {
 	a, term := c.account, ownership.Term(t.Term)
-	if t.Term <= a.Term || !a.MayTakeOver() {
+	vouched := t.VouchedIncarnation != 0 && a.AwaitsSeed()
+	if t.Term <= a.Term || !a.MayTakeOver() && !vouched {
 		return
+	}
+	var loss *pb.LossWindow
+	if vouched {
+		loss = c.abandonReseed(t.VouchedIncarnation)
 	}
 	if was := ownership.Term(a.Term); was.Round() > 0 && was.Ruler() != c.here {
 		// It was re-seeded, and may have taken over in this very term before it lost its disks. The
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
 	}
-	c.takeOver(term, t.Reason)
+	c.takeOver(term, t.Reason, loss)
 }
 
 // takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
-func (c *change) takeOver(term ownership.Term, reason string) {
+func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindow) {
 	a := c.account
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
@@ -89,7 +95,7 @@ func (c *change) takeOver(term ownership.Term, reason string) {
 	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
 	c.state.Alarm, c.state.Loss = "", nil
 	c.confirm()
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss}
 	for _, name := range c.tenants.names() {
 		if t := c.tenants.current(name); t.owner != c.here || wasDeposed {
 			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch+missed, c.here)))

@@ -875,11 +875,13 @@ func (x *Vouch) GetIncarnation() uint64 {
 }
 
 type Takeover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set on an operator's word that a re-seed will never end: the shard goes on under this incarnation.
+	VouchedIncarnation uint64 `protobuf:"fixed64,3,opt,name=vouched_incarnation,json=vouchedIncarnation,proto3" json:"vouched_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -924,6 +926,13 @@ func (x *Takeover) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Takeover) GetVouchedIncarnation() uint64 {
+	if x != nil {
+		return x.VouchedIncarnation
+	}
+	return 0
 }
 
 type UndoStep struct {
@@ -2125,10 +2134,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\")\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"6\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"g\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
+	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\"\n" +
 	"\n" +
 	"\bUndoStep\"\xab\x01\n" +
 	"\aSalvage\x12\x12\n" +

@@ -1,0 +1,108 @@
+package core_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// orphanReseed has West die while it re-seeds East's shard of acme, some time after that began, and
+// East take over in turn. It returns the tokens of a write from before East was deposed, and of one from after.
+func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
+	c.create("acme", east)
+	early = c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	c.converge()
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	noise := rand.NewChaCha8([32]byte{})
+	for i := range 30 { // documents that do not pack, so that the snapshot has many pieces
+		document := make([]byte, 100_000)
+		_, _ = noise.Read(document)
+		late = c.must(west, put("acme", fmt.Sprint(i), fmt.Sprintf(`"%x"`, document), "")).GetCommit().Token
+	}
+	c.Run(5 * time.Second)
+
+	asked := false
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { asked = asked || topic == machine.TopicSeed }
+	c.heal()
+	c.RunUntil(time.Minute, func() bool { return asked })
+	c.Run(after)
+	c.kill(west)
+	c.Run(10 * time.Second)
+	c.must(east, confirmDown(west))
+	c.Run(10 * time.Second)
+	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "2", ""))
+	return early, late
+}
+
+func (c *cluster) vouchForDisks(region pb.Region) {
+	c.must(region, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}})
+	c.Run(time.Second)
+	if !slices.ContainsFunc(c.takeovers(region), func(t *pb.Takeover) bool { return len(t.LossWindows) > 0 }) {
+		c.Fatalf("%s reports no loss window", region.Name())
+	}
+}
+
+func tinyBudget(config *core.Config) {
+	config.LogRetention, config.LogBudgetBytes = 2*time.Second, 1000
+}
+
+const beforeTheSnapshot, amidTheSnapshot = 0, 400 * time.Millisecond
+
+func TestAVouchLetsAnOrphanedReseedGoOnWithItsRecords(t *testing.T) {
+	c := newCluster(t, tinyBudget)
+	early, late := c.orphanReseed(beforeTheSnapshot)
+	c.vouchForDisks(east)
+	next := c.must(east, put("acme", "b", "1", "")).GetCommit()
+	equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{3, 2})
+
+	c.restartWith(west, nil)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.must(region, get("acme", "a", early))
+		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", late))
+	}
+}
+
+func TestAVouchLetsAHalfSeededShardGoOnEmpty(t *testing.T) {
+	c := newCluster(t, tinyBudget)
+	early, late := c.orphanReseed(amidTheSnapshot)
+	c.vouchForDisks(east)
+	c.expect(pb.Code_CODE_TENANT_NOT_FOUND, east, get("acme", "0", ""))
+	c.must(east, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "acme", Home: east}}})
+	c.must(east, put("acme", "b", "1", ""))
+
+	c.restartWith(west, nil)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "0", ""))
+		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", early))
+		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", late))
+	}
+}
+
+func TestARulerThatWasGivenUpTooSoonKeepsItsWrites(t *testing.T) {
+	for _, after := range []time.Duration{beforeTheSnapshot, amidTheSnapshot} {
+		t.Run(after.String(), func(t *testing.T) {
+			c := newCluster(t, tinyBudget)
+			early, late := c.orphanReseed(after)
+			c.vouchForDisks(east)
+			c.must(east, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "acme", Home: east}}})
+			meanwhile := c.must(east, put("acme", "b", "1", "")).GetCommit().Token
+
+			c.start(west)
+			c.converge()
+			for _, region := range []pb.Region{east, west} {
+				c.must(region, get("acme", "a", early))
+				c.must(region, get("acme", "29", late))
+				equal(c, "the ledger's token", c.ledger(region)[0].Token, meanwhile)
+			}
+		})
+	}
+}
