@@ -28,7 +28,7 @@ func (t *tenant) checkFencing() {
 		for _, ack := range w.acks {
 			// A survivor's answer may be repeated under any later epoch. So may that of a write which
 			// survived for a while, because the takeover that stranded it was lost with its disks.
-			if w.fate == survived || t.during(LostDisks, w.sent, ack.Start) != nil {
+			if w.fate == survived || t.takerLostDisks(w, ack.Start) {
 				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)
@@ -42,6 +42,13 @@ func (t *tenant) checkFencing() {
 	if t.info != nil && t.info.Owner != writerOf(t.info.Epoch) {
 		t.violate(ruleOneWriter, "a tenant's owner does not match its epoch", t.info)
 	}
+}
+
+// takerLostDisks reports whether the one region that can strand a write lost its disks between the write and a time.
+func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
+	return slices.ContainsFunc(t.faults, func(f *Fault) bool {
+		return f.Kind == LostDisks && f.Target == writerOf(w.epoch).Other().Name() && f.overlaps(w.sent, by)
+	})
 }
 
 func (t *tenant) firstAckByEpoch() map[uint64]*Call {

@@ -59,10 +59,27 @@ func (t *tenant) checkOnce(in *intent, sharing []*intent) {
 	}
 	for _, call := range in.attempts {
 		judged := call.Code() == pb.Code_CODE_PRECONDITION_FAILED || call.Code() == pb.Code_CODE_STALE_EPOCH
-		if judged && call.Start > first.End && !t.rivalMayFollow(call.Start) && t.during(LostDisks, call.Start, call.End) == nil {
+		if judged && call.Start > first.End && !t.mayHaveBeenStranded(w, call) {
 			t.violate(ruleOnce, "a repeat was judged afresh", first, call)
 		}
 	}
+}
+
+// mayHaveBeenStranded reports whether a write that survived may have been unknown to whoever judged
+// a call. Short of a false word or lost disks, that takes a takeover which later lost to a rival. The
+// write's epoch was then the trunk's last, and nothing more was written under it.
+func (t *tenant) mayHaveBeenStranded(w *write, call *Call) bool {
+	if t.during(FalseWord, call.Start, call.End) != nil || t.during(LostDisks, call.Start, call.End) != nil {
+		return true
+	}
+	return t.rivalMayFollow(call.Start) && !slices.ContainsFunc(t.trunk.writes, func(other *write) bool {
+		if other == nil || other.firstAck() == nil {
+			return false
+		}
+		ack := other.firstAck()
+		return other.epoch > w.epoch && ack.End < call.Start ||
+			other.epoch == w.epoch && other.sent > call.End && t.during(FalseWord, other.sent, ack.End) == nil
+	})
 }
 
 // checkConditions requires a write's conditions to be true of the state just before it.

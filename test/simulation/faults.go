@@ -243,11 +243,9 @@ func (f *fault) badNetwork() {
 func (f *fault) site() machine.Site { return machine.Site(f.region) }
 
 func (f *fault) cut() {
-	kind := history.Cut
-	if f.network.quiet > f.world.Now() {
-		kind = "leaky_cut" // what an earlier fault held back arrives in the middle of it
-	}
-	f.note(kind, "")
+	// What an earlier fault held back on the link still arrives, and the silence begins only after that.
+	cut := f.note(history.Cut, "")
+	cut.Start = min(max(cut.Start, f.network.linkQuiet), cut.End)
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 }
 

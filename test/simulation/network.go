@@ -12,8 +12,8 @@ import (
 type network struct {
 	world       *sim.World
 	impairments []impairment
-	// quiet is when the last message that was delayed arrives.
-	quiet time.Duration
+	// quiet is when the last message that was delayed arrives, and linkQuiet the last between the regions.
+	quiet, linkQuiet time.Duration
 }
 
 // impairment is what happens to messages on some routes, until a time.
@@ -66,6 +66,9 @@ func (n *network) delay(from, to machine.Peer) (d time.Duration) {
 		}
 	}
 	n.quiet = max(n.quiet, n.world.Now()+d)
+	if bothWays(fromSite(machine.East, machine.West))(from, to) {
+		n.linkQuiet = max(n.linkQuiet, n.world.Now()+d)
+	}
 	return d
 }
 

@@ -76,25 +76,25 @@ func (f *fault) disaster() {
 		}
 		f.lasts = takesEffect
 		rivals := !f.reinstated(f.region.Other())
-		if rivals {
-			f.noteLasting(history.Rivals, f.region)
-		}
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
-		end := func(certain bool) {
+		end := func(answer *history.Call) {
 			if ended {
 				return
 			}
 			ended = true
-			if !certain {
+			overrides := rivals && !answer.NotApplied()
+			if overrides {
+				f.noteLasting(history.Rivals, f.region)
+			}
+			if !answer.OK() && !answer.NotApplied() {
 				f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
 			}
 			f.later(takesEffect, func() {
 				down.End = f.world.Now()
-				if rivals && !f.twoSites {
-					// The witness may still hold this region's vote and confirm it, so the word must hold
-					// until the witness or this region has heard of the new reign.
+				if overrides && !f.twoSites && !f.witnessHeardOfReign(f.region.Other()) {
+					// The witness may still hold this region's vote and confirm it, so the word had to hold for longer.
 					f.noteLasting(history.FalseWord, f.region)
 				}
 				for _, p := range nodes {
@@ -102,8 +102,17 @@ func (f *fault) disaster() {
 				}
 			})
 		}
-		f.order(f.region.Other(), failover(f.region, true), func(call *history.Call) { end(call.OK() || call.NotApplied()) })
-		f.later(10*time.Second, func() { end(false) })
+		f.order(f.region.Other(), failover(f.region, true), end)
+		f.later(10*time.Second, func() { end(&history.Call{}) })
+	})
+}
+
+// witnessHeardOfReign reports whether a region shows what the runbook has an operator wait for: its
+// takeover is ripe, and the witness is up.
+func (r *run) witnessHeardOfReign(ruler pb.Region) bool {
+	return slices.ContainsFunc(r.running(ruler), func(p *process) bool {
+		standing := p.core.Vitals().Standing
+		return p.pauses == 0 && standing.Ripe && standing.Witness == "up" && standing.Term > r.latest[ruler.Other()]
 	})
 }
 
