@@ -30,8 +30,13 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
-  first, the witness confirms it and both write (seeds 7995, 8837). The simulator counts the word as false from that return.
-- A shard whose ruler dies for good in the middle of its re-seed has nothing to go on with. The simulator always brings the ruler back.
+  first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that
+  the witness never confirms. Then a survivor that lost power would always wait for an operator, which is far likelier. We kept
+  the rule and [documented the wait](../docs/ownership.md). The simulator counts the word as false only if the return comes before it is over.
+
+One that it could not find, since it always brings a region back: a shard whose ruler died for good during its re-seed
+waited for ever. A `vouch` for the disks now frees it. We did not let the failover itself do so: it may wipe half a snapshot,
+and a ruler that is down is seldom gone.
 
 ## In the judges
 
@@ -39,6 +44,15 @@ About as many failures were the checker's. It took a branch to be of one epoch, 
 rival. It confused two deletes in one slot, and two branches of one epoch. It forgot that a forced replay may share its key, and that what a takeover said may be
 undone with it, or lost with its disks. Three were the simulator's: it read a copy that only lagged, called a cut silent while earlier messages were
 still arriving, and observed the end while a request was 33 s on its way.
+
+Each allowance was then reviewed apart from its making. All were needed, and four were wider than their reason:
+
+| Allowed | Now only if |
+|---|---|
+| A stranded write's answer is repeated under a later epoch, after any loss of disks | The region that could have stranded it lost them |
+| A repeat is judged afresh, at any time before a rival takeover | The write's epoch was the trunk's last, and nothing more was written under it |
+| Rivals, and two writers, after any `confirm_down` against a ruler | It was not refused; for two writers, the witness had not heard of it by the return |
+| A cut is not judged at all while any message is delayed anywhere | It is judged from when the last delayed message has crossed the link |
 
 ## Can it fail?
 

@@ -133,6 +133,10 @@ var violations = []struct {
 	}},
 	{ruleFence, "the old owner acknowledges a write", func(s *story) { s.a3.Start, s.a3.End = s.now, s.now }},
 	{ruleFence, "the old owner acknowledges a repeat", func(s *story) { s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3)) }},
+	{ruleFence, "the old owner loses its disks and acknowledges a repeat", func(s *story) {
+		s.fault(LostDisks, "east")
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	}},
 	{ruleEpochHeader, "a stale epoch is accepted", func(s *story) { s.a4.Request.GetCommit().Epoch = 1 }},
 	{ruleOrder, "a sequence number is used twice", func(s *story) {
 		s.inBoth(func(e *ending) { e.logs[pb.East][2].Stranded = false })
@@ -148,6 +152,10 @@ var violations = []struct {
 		s.survives(put("a", "1"))
 	}},
 	{ruleOnce, "a delete is applied twice", func(s *story) { s.survives(put("b", "")) }},
+	{ruleOnce, "a takeover forgets a key, and rivals follow", func(s *story) {
+		s.commit(pb.West, "k1", put("a", "1"), refused(pb.Code_CODE_PRECONDITION_FAILED))
+		s.fault(Rivals, "west")
+	}},
 	{ruleOnce, "a repeat is refused", func(s *story) {
 		s.commit(pb.West, "k4", s.a4.Request.GetCommit().Ops[0], refused(pb.Code_CODE_PRECONDITION_FAILED))
 	}},
