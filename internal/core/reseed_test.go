@@ -29,7 +29,9 @@ func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
 	c.Run(5 * time.Second)
 
 	asked := false
-	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { asked = asked || topic == machine.TopicSeed }
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		asked = asked || topic == machine.TopicSeed
+	}
 	c.heal()
 	c.RunUntil(time.Minute, func() bool { return asked })
 	c.Run(after)
