@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -34,6 +35,9 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
 			if len(holders[0])+len(holders[1])+len(holders[2]) == 0 {
 				return errors.New("name a process with --east, --west or --witness")
 			}
+			if issued := clusterOf(dir); issued != "" && issued != cluster && !command.Flags().Changed("cluster") {
+				return fmt.Errorf("the certificates in %s are not of the default cluster; add --cluster %s", dir, issued)
+			}
 			authority, err := certs.OpenAuthority(dir)
 			if err != nil {
 				return err
@@ -60,4 +64,15 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
 		command.Flags().StringArrayVar(&holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
 	}
 	return command
+}
+
+// clusterOf returns the cluster of a certificate in the set, if it has any.
+func clusterOf(dir string) string {
+	holders, _ := os.ReadDir(dir) // a new set has none
+	for _, holder := range holders {
+		if keys, err := certs.Load(filepath.Join(dir, holder.Name())); err == nil {
+			return keys.Identity.Cluster
+		}
+	}
+	return ""
 }

@@ -35,6 +35,9 @@ func credentialCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if existing.GetRevoked() {
+			return fmt.Errorf("the name %s was revoked, and cannot be used again; choose another", args[0])
+		}
 		if existing != nil {
 			return fmt.Errorf("the name %s is taken; choose another, or see `homeport credential rotate`", args[0])
 		}
@@ -45,7 +48,7 @@ func credentialCreateCommand() *cobra.Command {
 func credentialRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "rotate NAME",
-		Short:   "Replace a token; the old one ends at once",
+		Short:   "Replace a token; the old one ends as the new one starts",
 		Long:    "To let the two overlap, create a second name instead, and revoke the first when nothing uses it.",
 		Example: "  homeport credential rotate storefront",
 		Args:    cobra.ExactArgs(1),
@@ -85,7 +88,7 @@ func issue(s *session, c *client.Client, credential *pb.Credential) error {
 	if err != nil {
 		return err
 	}
-	s.note("This token is shown once, and cannot be recovered:")
+	s.note("This token is shown once, and cannot be recovered. The other region learns of it in a moment, or after a cut:")
 	s.result(map[string]string{"name": credential.Name, "secret": secret}, "%s", secret)
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"strings"
 
@@ -33,6 +34,9 @@ failover if need be, and the write is made at most once.`,
 		document, err := io.ReadAll(io.LimitReader(source, limits.RecordBytes+1))
 		if err != nil {
 			return err
+		}
+		if len(document) == 0 {
+			return errors.New("the document is empty; to remove a record, use `homeport delete`")
 		}
 		options := options()
 		if *ifAbsent {

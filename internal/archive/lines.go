@@ -87,6 +87,9 @@ func parseLine(text []byte) (*line, error) {
 	return l, err
 }
 
+// zstdMagic begins every backup.
+var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
+
 // lines yields each line that is not blank. An error is the last thing that it yields.
 func lines(r io.Reader) iter.Seq2[*line, error] {
 	return func(yield func(*line, error) bool) {
@@ -98,6 +101,9 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 				continue
 			}
 			l, err := parseLine(scanner.Bytes())
+			if number == 1 && bytes.HasPrefix(scanner.Bytes(), zstdMagic) {
+				err = errors.New("it is compressed; if it is a backup, use `homeport restore`")
+			}
 			if err != nil {
 				yield(nil, fmt.Errorf("line %d: %w", number, err))
 				return

@@ -33,10 +33,11 @@ type identity struct {
 	Cluster string `json:"cluster"`
 	Region  string `json:"region"`
 	Node    string `json:"node"`
+	Shards  int    `json:"shards"` // zero if the folder does not say
 }
 
-func identityOf(self machine.Sender, cluster string) identity {
-	return identity{Format: diskFormat, Cluster: cluster, Region: self.Site.String(), Node: self.Name}
+func identityOf(self machine.Sender, c Config) identity {
+	return identity{Format: diskFormat, Cluster: c.Cluster, Region: self.Site.String(), Node: self.Name, Shards: c.Shards}
 }
 
 func (id identity) String() string {
@@ -80,8 +81,11 @@ func (f *folder) claim(self identity) error {
 		return fmt.Errorf("%s is damaged; empty the data folder, and the node will refill it from the others: %w", f.path(identityFile), err)
 	case owner.Format != self.Format:
 		return fmt.Errorf("the data folder %s has format %d, and this version reads format %d", f.dir, owner.Format, self.Format)
-	case owner != self:
+	case owner.String() != self.String():
 		return fmt.Errorf("the data folder %s belongs to %s, but this is %s", f.dir, owner, self)
+	case owner.Shards != 0 && owner.Shards != self.Shards:
+		return fmt.Errorf("shards: the data folder %s was made for %d, not %d; set that, or empty the folder if it never joined its cluster",
+			f.dir, owner.Shards, self.Shards)
 	}
 	return nil
 }

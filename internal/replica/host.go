@@ -19,6 +19,8 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Cluster string
+	// Shards is only kept with the folder, so that a node cannot come back with another count.
+	Shards int
 	// MemoryBytes is for caches and memtables. The log's length is in proportion to it.
 	MemoryBytes     int64
 	Resolve         func(node string) (machine.Peer, bool)
@@ -79,7 +81,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.pressure.Store(&Pressure{})
 
 	var err error
-	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(m.Self(), c.Cluster)); err != nil {
+	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(m.Self(), c)); err != nil {
 		return nil, err
 	}
 	copies, err := h.openDisk()

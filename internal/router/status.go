@@ -12,7 +12,7 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		standing := r.Lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
-			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic,
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		states := map[string]int{}
 		for _, report := range s.shards {
@@ -28,6 +28,24 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
+}
+
+// silentNodes names the members whose traffic a survey lacks.
+func (r *Router) silentNodes(s *survey) (names []string) {
+	atlas := r.Directory.Near()
+	if atlas == nil || r.Traffic == nil {
+		return nil
+	}
+	heard := map[string]bool{}
+	for _, traffic := range s.traffic {
+		heard[traffic.GetNode()] = true
+	}
+	for _, m := range atlas.Members {
+		if !heard[m.Name] {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {

@@ -936,7 +936,9 @@ type StatusResponse struct {
 	Shards  []*ShardStatus `protobuf:"bytes,13,rep,name=shards,proto3" json:"shards,omitempty"`
 	Traffic []*NodeTraffic `protobuf:"bytes,14,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// Owned here, with their home in the other region: what a failback would move.
-	TenantsAway   uint64 `protobuf:"varint,15,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
+	TenantsAway uint64 `protobuf:"varint,15,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
+	// Members that did not report. Unlike the list of nodes, this needs no directory leader.
+	NodesSilent   []string `protobuf:"bytes,16,rep,name=nodes_silent,json=nodesSilent,proto3" json:"nodes_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1076,13 @@ func (x *StatusResponse) GetTenantsAway() uint64 {
 		return x.TenantsAway
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetNodesSilent() []string {
+	if x != nil {
+		return x.NodesSilent
+	}
+	return nil
 }
 
 type Link struct {
@@ -2885,7 +2894,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xa2\x04\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc5\x04\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -2903,7 +2912,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06alarms\x18\f \x03(\tR\x06alarms\x120\n" +
 	"\x06shards\x18\r \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x0e \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12!\n" +
-	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\"^\n" +
+	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\x12!\n" +
+	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\"^\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +

@@ -89,6 +89,9 @@ func TestWrongSettingsAreRefusedByName(t *testing.T) {
 	t.Parallel()
 	dir, port := t.TempDir(), harness.Ports(t)
 	succeeds(t, "certs", "--dir", dir, "--east", "east-0")
+	other := t.TempDir()
+	succeeds(t, "certs", "--dir", other, "--cluster", "tidewell", "--east", "east-0")
+	fails(t, "--cluster tidewell", "certs", "--dir", other, "--east", "east-0")
 	file := filepath.Join(dir, "node.yaml")
 	write := func(more string) {
 		content := fmt.Sprintf(`{name: east-0, region: east, data: %[1]s/data, admin-token-file: %[1]s/admin.token,
@@ -119,6 +122,7 @@ http: "127.0.0.1:%[2]d", grpc: "127.0.0.1:%[3]d", peer: "127.0.0.1:%[4]d", found
 	write("shards: 4097")
 	logs(t, "msg=started", "node", "--config", file, "--shards=4")
 	write("shards: 4")
+	fails(t, "was made for 4, not 3", "node", "--config", file, "--shards=3")
 	keys := "--certs=" + filepath.Join(dir, "east-0")
 	fails(t, "founders: this node is listed at", "node", "--config", file, "--peer=127.0.0.1:1")
 	fails(t, "nobody can dial", "node", "--config", file, "--http=:7100")

@@ -84,10 +84,7 @@ func TestTheDemo(t *testing.T) {
 		return strings.Join(regexp.MustCompile("(?m)^  "+pattern+".*$").FindAllString(output, -1), "\n")
 	}
 	c.run("curl -f "+printed("http"), "<html")
-	harness.Eventually(t, "the printed curl lines work", func() error {
-		_, err := c.try(printed("(auth=|curl)"), `\{"item": "mussels"`)
-		return err
-	})
+	c.run(printed("(auth=|curl)"), `\{"item": "mussels"`)
 	harness.Eventually(t, "there is traffic", func() error {
 		_, err := c.try("bin/homeport log tail --last 1", `shop-\S+ epoch \d seq ([5-9]|\d\d+):`)
 		return err

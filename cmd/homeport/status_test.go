@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
+	type status = pb.StatusResponse
+	takenOver := func(east, west *status) { east.State, east.Deposed, west.Deposed = "fenced", pb.East, pb.East }
+	for _, c := range []struct {
+		name, runbook string
+		well          bool
+		change        func(east, west *status)
+	}{
+		{"a node is down", "disk-lost", true, func(east, _ *status) { east.NodesSilent = []string{"east-1"} }},
+		{"the witness is gone", "witness-gone", true, func(_, west *status) { west.Witness = "down" }},
+		{"a disk is full", "disk-filling", false, func(_, west *status) { west.Alarms = []string{"the disk of west-0 is nearly full"} }},
+		{"shards wait for an absent node", "disk-lost", false, func(east, west *status) {
+			takenOver(east, west)
+			east.ShardsSilent, east.NodesSilent = 12, []string{"east-2"}
+		}},
+		{"east is back, behind a cut", "region-back", false, func(east, west *status) {
+			takenOver(east, west)
+			east.Link.Up, west.Link.Up = false, false
+		}},
+		{"the one node that was asked is down", "disk-lost", false, func(east, _ *status) { east.Reset() }},
+		{"east is dead", "region-died", false, func(east, west *status) {
+			east.Reset()
+			west.Deposed, west.Link.Up = pb.East, false
+		}},
+	} {
+		var regions statuses
+		for _, region := range []pb.Region{pb.East, pb.West} {
+			regions = append(regions, regionStatus{region: region, value: &status{Region: region, State: "serving", Witness: "up", Link: &pb.Link{Up: true}}})
+		}
+		if c.change(regions[0].value, regions[1].value); regions[0].value.State == "" {
+			regions[0].value, regions[0].err = nil, errors.New("connection refused")
+		}
+		if want := "What to do: docs/runbooks/" + c.runbook + ".md"; regions.next() != want || regions.well() != c.well {
+			t.Errorf("%s: %s %s; well: %v", c.name, regions.headline(), regions.next(), regions.well())
+		}
+	}
+}
