@@ -30,7 +30,8 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 	})
 }
 
-// silentNodes names the members whose traffic a survey lacks.
+// silentNodes names the members that neither reported nor pulse. A survey passes over those that the
+// directory has as down, and a directory with no leader cannot note that one is back.
 func (r *Router) silentNodes(s *survey) (names []string) {
 	atlas := r.Directory.Near()
 	if atlas == nil || r.Traffic == nil {
@@ -41,7 +42,7 @@ func (r *Router) silentNodes(s *survey) (names []string) {
 		heard[traffic.GetNode()] = true
 	}
 	for _, m := range atlas.Members {
-		if !heard[m.Name] {
+		if !heard[m.Name] && !r.host.Up(m.Name) {
 			names = append(names, m.Name)
 		}
 	}
