@@ -14,15 +14,15 @@ generate:
 test: generated lint unit simulated processes
 
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v /test/)
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$')
 
 # A few simulated runs, and every seed that ever failed. A run has one thread, so there is no race to detect.
 simulated:
 	go test ./test/simulation
 
-# Tests on clusters of real processes. They queue for cores among themselves: see test/harness.
+# Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 processes:
-	go test -race -timeout 120m $$(go list ./test/... | grep -v /simulation)
+	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v /simulation)
 
 # Seeded, overlapping faults on real processes. MODE is witness, two-sites or both. See docs/testing.md.
 torture: DURATION ?= 10m
