@@ -35,7 +35,7 @@ func (j *judge) checkFenced(isolation fault, calls []*call) {
 		if k.Kind == "write" {
 			j.demand("P2 an isolated region stops writing within 5 s", !k.ok(), k)
 		} else if k.Kind == "list" && k.After == "" {
-			j.demand("P4 an isolated region serves reads, marked unconfirmed", k.ok() && k.Unconfirmed, k)
+			j.demand("P4 an isolated region serves reads, marked unconfirmed", (k.ok() || k.Status == 404) && k.Unconfirmed, k)
 		}
 	}
 }

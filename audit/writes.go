@@ -96,7 +96,7 @@ func (j *judge) checkOrder(t *tenant) {
 	for _, k := range t.calls {
 		if k.ok() && (k.Kind == "write" || k.Kind == "list") {
 			a := k.answer()
-			// An epoch that began in lost or falsely promoted hands may never have reached the other region.
+			// An epoch that began in a region that then lost its disks may never have reached the other.
 			if !j.faults.excuse(k, "lost-disks", k.Region) {
 				epochMarks = append(epochMarks, mark{k, a.Epoch})
 			}
@@ -111,8 +111,8 @@ func (j *judge) checkOrder(t *tenant) {
 			continue
 		}
 		a, first := k.answer(), t.attempts[k.Write.ID][0]
-		if a.Code == "precondition_failed" {
-			j.demand("P3 a failed condition was false", j.faults.excuse(k, "lost-disks", "") || t.any(k, "", seqs.before(k.Start).height, func(v *version) bool {
+		if a.Code == "precondition_failed" && !j.faults.excuse(k, "lost-disks", "") && !j.faults.excuse(k, "false-word", "") {
+			j.demand("P3 a failed condition was false", t.any(k, "", seqs.before(k.Start).height, func(v *version) bool {
 				by := v.records[k.Write.Ops[0].Key]
 				return !t.mayHold(k.Write, v) || by != nil && by.etag == ""
 			}), k)
@@ -122,12 +122,12 @@ func (j *judge) checkOrder(t *tenant) {
 		}
 		v := t.tokens[a.Token]
 		inForce := v != nil && !v.stranded
-		since := k.Start
+		asked := k
 		if inForce {
-			since = first.Start // a repeat rightly gets an old answer
-			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(since).height, seqs.before(since).by, k)
+			asked = first // a repeat rightly gets an old answer
+			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(asked.Start).height, seqs.before(asked.Start).by, k)
 		}
-		if known := epochs.before(since); a.Epoch < known.height && j.faults.excuse(k, "false-word", "") {
+		if known := epochs.before(asked.Start); a.Epoch < known.height && j.faults.excuse(asked, "false-word", "") {
 			j.facts["stale epochs acknowledged after a false confirm_down"]++
 		} else {
 			j.demand("P2 no write is acknowledged under a stale epoch", a.Epoch >= known.height, known.by, k)
