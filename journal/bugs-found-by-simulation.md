@@ -18,6 +18,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 | 1478 | A shard took over in the middle of its own re-seed, and an item that had been replayed left the ledger. Our own mend of a hole that the model found had allowed this. | No takeover once a re-seed has begun. |
 | 869 | A second takeover came before a stranded write was matched with its retry. It stayed open, to be replayed twice once its key expired. | Match older items again when the cut closes. |
 | 82, 216, 480 | A restarted node passed a read to a replaced leader, and showed less than before. A test on real processes found it in the same minutes. | Such a read is a quorum read. |
+| 8590 | The same again, past that mend: the node's old disk was from before it was given a copy, so it did not know that it had had one. Any node with no copy could do it. | Its first read of a shard is a quorum read, and later ones carry that index as a floor. A quorum read every time would tax most reads in a large region. |
 | 6829 | **A far write was queued through a cut.** It expired on the link, but not on its way to its own shard's leader, where a partition held it until after the heal. We had seen this in seed 152 and blamed the simulator alone. | That hop has an expiry too, on the receiver's clock. |
 | 7159 | A ruler lost its disks, learned that it ruled, and took over again in the same term. Its lost tokens read as not yet arrived. | A re-seeded shard takes the next round of the term. |
 | 7742 | The mend of 793 raised epochs by one step, and a rival that had missed it then took over below them. | A takeover goes one epoch further for each term that its records lack. |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -54,5 +55,30 @@ func TestOldDisksNeverGiveOneTokenToTwoWrites(t *testing.T) {
 	c.converge()
 	for _, region := range []pb.Region{east, west} {
 		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", lost.Token))
+	}
+}
+
+func TestANodeWithNoCopyShowsNoLessAfterARestart(t *testing.T) {
+	c := newClusterOf(t, 4)
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+	routes := c.must(east, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}).GetRoutes()
+	copies := routes.Shards[pb.ShardOf("acme", c.config.Shards)].Copies
+	stale, outsider := c.nodes[east][copies[0]], c.nodes[east][0+1+2+3-copies[0]-copies[1]-copies[2]]
+
+	// The copy that the outsider asks first falls behind, and is heard only by the outsider.
+	c.Blocked = func(from, to machine.Peer) bool {
+		return from != to && (from == stale.peer && to != outsider.peer || to == stale.peer && from != outsider.peer)
+	}
+	c.Run(1200 * time.Millisecond)
+	written := c.doAt(c.nodes[east][copies[1]], put("acme", "a", "2", "")).GetCommit()
+	partition := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool { return (from == stale.peer) != (to == stale.peer) }
+	equal(c, "the record", string(c.doAt(outsider, get("acme", "a", written.Token)).GetGet().GetValue()), "2")
+
+	c.Blocked = partition
+	c.restartNode(east, outsider)
+	for range 3 {
+		equal(c, "the record after the restart", string(c.doAt(outsider, get("acme", "a", "")).GetGet().GetValue()), "2")
 	}
 }

@@ -50,6 +50,9 @@ func (g *Group) ID() GroupID { return g.id }
 // Status returns the copy's standing, as last told to its state machine.
 func (g *Group) Status() Status { return g.status }
 
+// AppliedIndex returns the index of the last entry whose effect is in the store.
+func (g *Group) AppliedIndex() uint64 { return g.applied.GetIndex() }
+
 // Store returns the store that all copies share. Safe from any goroutine.
 func (g *Group) Store() *pebble.DB { return g.host.store.db }
 

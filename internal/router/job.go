@@ -42,6 +42,8 @@ type job struct {
 	// farEpoch is the tenant's epoch in the region that forwarded the write.
 	farEpoch uint64
 	hops     int
+	// confirmed is the index that a quorum read for another node found applied.
+	confirmed uint64
 	// fallback is the answer if time runs out.
 	fallback *pb.Response
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
@@ -206,6 +208,7 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	if j.changes() && j.source == nearNode {
 		r.clocked(a)
 	}
+	a.Floor = j.confirmed
 	reply := j.reply
 	j.Question, j.reply, j.fallback = nil, nil, nil // its timer keeps the job for a while
 	reply(a)
@@ -254,6 +257,9 @@ func (r *Router) passed(j *job, a *routerpb.Answer) {
 	}
 	if a.GetResponse() == nil && !a.GetDeclined() && j.GetMove() == nil {
 		a = nil // an answer that says nothing is as good as none
+	}
+	if a.GetFloor() != 0 && !j.changes() {
+		r.floors[j.Group] = a.Floor // even a lower one: a group that forms anew counts from the start
 	}
 	j.uncertain = j.uncertain || j.out && a == nil
 	switch j.out = false; {

@@ -10,27 +10,25 @@ import (
 func (r *Router) read(j *job) {
 	switch s := r.shards[j.Group].Load(); {
 	case s == nil:
-		j.Latest = j.Latest || r.placedHere(j.Group)
+		// A restarted node never shows less than before, and cannot know what that was. So its first
+		// read of a shard that it has no copy of is a quorum read, which sets a floor for the rest.
+		j.Floor = r.floors[j.Group]
+		j.Latest = j.Latest || j.Floor == 0
 		r.pass(j, nil, errNotHere(j))
-	case j.Latest && j.source == nearNode:
+	case j.source == nearNode && (j.Latest || s.AppliedIndex() < j.Floor):
 		s.Barrier(func(err error) {
 			switch {
 			case j.Question == nil:
 			case err != nil:
 				r.decline(j, errNotHere(j))
 			default:
+				j.confirmed = s.AppliedIndex()
 				r.readAll(s, []*job{j})
 			}
 		})
 	default:
 		r.readAll(s, []*job{j})
 	}
-}
-
-// placedHere reports whether this node should have a copy of a shard, as it may have had before a wipe.
-func (r *Router) placedHere(id uint32) bool {
-	atlas := r.Directory.Near()
-	return atlas != nil && slices.ContainsFunc(atlas.Shards[id], func(i int) bool { return atlas.Members[i].Name == r.m.Self().Name })
 }
 
 func errNotHere(j *job) *pb.Response {

@@ -49,6 +49,7 @@ type Router struct {
 
 	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
 	leaders   []string                      // by shard, as its copy here last knew
+	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
 	early     map[uint32][]*job             // reads that wait for an entry, by shard
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	clocks    map[machine.Peer]nearClock
@@ -61,7 +62,7 @@ type Router struct {
 func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{
 		Parts: parts, m: m, region: m.Self().Site.Region(),
-		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards),
+		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
 		early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.clocks = map[machine.Peer]nearClock{}

@@ -90,6 +90,9 @@ func New(m machine.Machine, group *replica.Group, observer Observer, cache *Cach
 // Status returns the copy's standing in its Raft group.
 func (s *Shard) Status() replica.Status { return s.status }
 
+// AppliedIndex returns how far into its group's log the copy has got.
+func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
+
 // Barrier calls done once this copy, the leader, has applied all that was committed before the call.
 func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 

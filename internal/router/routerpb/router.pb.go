@@ -33,6 +33,8 @@ type Question struct {
 	PatienceMs uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// A read must show all that was committed before it: only a confirmed leader may serve it.
 	Latest bool `protobuf:"varint,15,opt,name=latest,proto3" json:"latest,omitempty"`
+	// So must a read that finds a copy which has not applied this index.
+	Floor uint64 `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Of a change: when the asker gives up, at the least, on the clock of that life of the receiver.
 	Life   uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
@@ -103,6 +105,13 @@ func (x *Question) GetLatest() bool {
 		return x.Latest
 	}
 	return false
+}
+
+func (x *Question) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 func (x *Question) GetLife() uint64 {
@@ -282,6 +291,8 @@ type Answer struct {
 	Shards  []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Traffic []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms  []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// Of a read that showed all that was committed before it: an index that covers that.
+	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	// It was declined because it may have been too long on its way.
 	Late bool `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
 	// Of a change: a reading of the answerer's clock.
@@ -363,6 +374,13 @@ func (x *Answer) GetAlarms() []string {
 	return nil
 }
 
+func (x *Answer) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 func (x *Answer) GetLate() bool {
 	if x != nil {
 		return x.Late
@@ -388,13 +406,14 @@ var File_internal_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"%internal/router/routerpb/router.proto\x12\x0fhomeport.router\x1a\"internal/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf4\x02\n" +
+	"%internal/router/routerpb/router.proto\x12\x0fhomeport.router\x1a\"internal/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8a\x03\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
 	"patienceMs\x12\x16\n" +
-	"\x06latest\x18\x0f \x01(\bR\x06latest\x12\x12\n" +
+	"\x06latest\x18\x0f \x01(\bR\x06latest\x12\x14\n" +
+	"\x05floor\x18\f \x01(\x04R\x05floor\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x16\n" +
 	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
@@ -406,14 +425,15 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\xad\x02\n" +
+	"VouchDisks\"\xc3\x02\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
-	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12\x12\n" +
+	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12\x14\n" +
+	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x12\n" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clockB0Z.tidewell.dev/homeport/internal/router/routerpbb\x06proto3"
