@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/api"
+	"tidewell.dev/homeport/internal/node/api"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

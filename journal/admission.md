@@ -4,7 +4,7 @@
 witness. The API bounded *how many* writes were inside, 8,192 a node, and all went straight into Raft. That was seconds of work, and every step of the
 directory's quorum read waited behind it, for a turn among 48 shards. The same queue made one tenant's flood everybody's wait.
 
-**The design.** What is proposed can be neither reordered nor refused, so little is, and the rest waits at the leader (`internal/admission`).
+**The design.** What is proposed can be neither reordered nor refused, so little is, and the rest waits at the leader (`internal/core/admission`).
 
 - The window is 40 ms of the node's recent throughput. A count cannot suit both two cores and thirty-two.
 - Tenants take turns. A write may wait 500 ms, which rides out a stall; once the line has stood that long, 40 ms. Shedding is from the front:

@@ -10,7 +10,7 @@ at one moment, and the usual tenant has 1,500.
 | Read again until two passes agree | Never ends for a busy tenant |
 | **Read the pages, then apply the log** | Needs nothing new of a node: each page names its `seq`, and a token is a position in the log |
 
-Only the last was built (`internal/snapshot`). Its one trap is where to start in the log. The first page's token is the tenant's
+Only the last was built (`internal/operate/snapshot`). Its one trap is where to start in the log. The first page's token is the tenant's
 last write, which may be hours back, or trimmed. So the first pass reads no log and gives up when a page shows a new write; the second
 then starts from a write that is moments old.
 

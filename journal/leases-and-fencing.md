@@ -11,7 +11,7 @@ paused, cut off, or restarting from disk, and may never have heard.
 | Jepsen, etcd 3.4.3 | A lock whose token the store does not check loses writes under pauses. | The epoch is judged where the entry is applied. |
 | yugabyte-db#16 | A lease travels as an interval, and its holder counts it from when it sent the request, on its own monotonic clock. | The same, on both hops: grantor to directory, directory to node. |
 | tikv#964 | A lease counted in ticks stretches when the thread that ticks is blocked. | `Holds` reads the clock each time. No timer has to fire for a lease to end. |
-| Linux clocks | `CLOCK_MONOTONIC` stops during suspension; `CLOCK_BOOTTIME` does not. | `internal/clock`. |
+| Linux clocks | `CLOCK_MONOTONIC` stops during suspension; `CLOCK_BOOTTIME` does not. | `internal/system/clock`. |
 
 The usual advice is that a token makes the lease a mere optimisation. That holds when both writers go through one store.
 Ours do not: each region has its own, and the stale region's store is the one that has not seen the new epoch. So the
@@ -24,7 +24,7 @@ the last term in which its region was deposed.
 
 ## Can the tests fail?
 
-We broke 14 rules, one at a time, and ran `go test ./internal/lease ./internal/witness`.
+We broke 14 rules, one at a time, and ran `go test ./internal/core/lease ./internal/core/witness`.
 
 | Broken | Tests that failed |
 |---|---|

@@ -25,7 +25,7 @@ cost several times what they do on an ordinary machine, because every packet emp
 | Tripled | 15 / 58 | no |
 | Doubled, with four threads on the two cores | 17 / 90 | no |
 | Reads board whichever batch leaves next; log files grow in zeroed strides; 0.8 million records from here on | 6.2 / 37 | yes |
-| Flushes and compactions rest between stints (`internal/pace`) | 7.4 / 26 | yes |
+| Flushes and compactions rest between stints (`internal/system/pace`) | 7.4 / 26 | yes |
 | Huge pages for the memtables and the heap | 7.8 / 35 | no |
 | Documents [packed once](packing-documents.md) | 6.2 / 27 | yes |
 | One thread | 8.4 / 89 | no |

@@ -2,7 +2,7 @@
 
 The core needs timers finer than a millisecond (batching gaps), messages that leave at once, and traffic that resumes as soon
 as a cut heals. Go and TCP give none of the three by default. The figures are from a shared 32-core machine; the small
-benchmarks are `go test -bench . -cpu 2 ./internal/process`.
+benchmarks are `go test -bench . -cpu 2 ./internal/machine/process`.
 
 ## Timers
 

@@ -1,7 +1,7 @@
 // One Raft group of three, whose copies restart, one of them from an old or an empty disk.
 //
 // Promise: no term has two leaders, what was committed is never replaced, and a copy that answers
-// clients has all that was committed before it started. The code is in internal/replica.
+// clients has all that was committed before it started. The code is in internal/core/replica.
 //
 // A leader writes one entry, so a log is a set of terms, and the better of two logs is the greater
 // number. Votes and acknowledgements are counted at any time after they were given, even once the

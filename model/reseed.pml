@@ -41,7 +41,7 @@ byte incarnations;
 #define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks && me.inbox.end >= twin.salvagedAt)
 #define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
 
-// Account.Meet, of internal/ownership.
+// Account.Meet, of internal/core/ownership.
 mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver }
 
 #define Confirm     (me.waiting && !Reseeding(me) -> confirm : carryOn)

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/archive"
+	"tidewell.dev/homeport/internal/operate/archive"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

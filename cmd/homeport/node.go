@@ -4,10 +4,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/directory"
+	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/memory"
 	"tidewell.dev/homeport/internal/node"
+	"tidewell.dev/homeport/internal/system/memory"
 )
 
 func nodeCommand() *cobra.Command {

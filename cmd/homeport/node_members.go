@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/clock"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

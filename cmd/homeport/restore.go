@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewell.dev/homeport/internal/archive"
+	"tidewell.dev/homeport/internal/operate/archive"
 )
 
 func restoreCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewell.dev/homeport/internal/reconcile"
+	"tidewell.dev/homeport/internal/operate/reconcile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewell.dev/homeport/internal/reconcile"
+	"tidewell.dev/homeport/internal/operate/reconcile"
 )
 
 func strandedReplayCommand() *cobra.Command {

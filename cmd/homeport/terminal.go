@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"tidewell.dev/homeport/internal/api"
+	"tidewell.dev/homeport/internal/node/api"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewell.dev/homeport/internal/verify"
+	"tidewell.dev/homeport/internal/operate/verify"
 )
 
 func verifyCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/bench/results"
-	"tidewell.dev/homeport/internal/clock"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -11,8 +11,8 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

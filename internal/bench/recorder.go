@@ -8,7 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/clock"
+	"tidewell.dev/homeport/internal/system/clock"
 )
 
 // outcome is how an operation ended.

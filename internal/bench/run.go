@@ -26,7 +26,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/clock"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -1,4 +1,7 @@
 // Package core assembles the deterministic part of a node on a machine, real or simulated.
+//
+// The parts are the packages beneath it. A write goes one way through them: router, admission,
+// shard, replica, and then mirror, to the other region's shard. docs/architecture.md has the map.
 package core
 
 import (
@@ -7,15 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewell.dev/homeport/internal/admission"
-	"tidewell.dev/homeport/internal/directory"
-	"tidewell.dev/homeport/internal/failover"
-	"tidewell.dev/homeport/internal/lease"
+	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/failover"
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/router"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/mirror"
-	"tidewell.dev/homeport/internal/replica"
-	"tidewell.dev/homeport/internal/router"
-	"tidewell.dev/homeport/internal/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/certs"
-	"tidewell.dev/homeport/internal/memory"
+	"tidewell.dev/homeport/internal/system/memory"
 )
 
 // launchMembers launches those that are not running.

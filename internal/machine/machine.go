@@ -1,7 +1,7 @@
 // Package machine is all that the core of a node knows of the world: a clock, a network, and one
 // thread of control, the loop.
 //
-// The core (package core and all that it assembles, and the witness) starts no goroutine, opens no
+// The core (package core and all those beneath it) starts no goroutine, opens no
 // socket, reads no clock and draws no random number except through a Machine, and never lets the
 // order of a map decide anything. So the same code runs on a real machine and, replayable from a
 // seed, on a simulated one.

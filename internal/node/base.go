@@ -12,7 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/process"
+	"tidewell.dev/homeport/internal/machine/process"
 )
 
 // base is what a node and the witness both stand on.

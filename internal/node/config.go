@@ -12,7 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/memory"
+	"tidewell.dev/homeport/internal/system/memory"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

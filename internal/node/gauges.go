@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/process"
-	"tidewell.dev/homeport/internal/replica"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/machine/process"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell.dev/homeport/internal/api"
+	"tidewell.dev/homeport/internal/node/api"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

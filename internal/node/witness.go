@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/witness"
 )
 
 // RunWitness is the witness's process. It returns when ctx ends.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/chromedp/chromedp/kb"
 
-	"tidewell.dev/homeport/internal/console"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/node/console"
 )
 
 func TestSigningInAndGoingOnElsewhere(t *testing.T) {

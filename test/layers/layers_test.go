@@ -14,26 +14,29 @@ import (
 	"testing"
 )
 
-// A package may import its own subfolders, and the rows below its own. Tests are exempt.
+// A package may import the rows below its own, and those of its subfolders that are in no row. Tests are exempt.
 var rows = [][]string{
 	{"cmd"},
-	{"bench", "archive", "reconcile", "verify"},
-	{"history", "snapshot"},
+	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
+	{"history", "operate/snapshot"},
 	{"local", "node"},
-	{"api", "console", "client", "process", "sim"},
-	{"auth", "certs", "clock", "memory", "threads", "direct", "pace", "core"},
-	{"router"},
-	{"failover", "mirror", "witness"},
-	{"shard"},
-	{"lease"},
-	{"directory"},
-	{"replica", "packing", "call", "admission"},
-	{"ownership", "placement", "machine", "codec", "limits", "quiet"},
+	{"node/api", "node/console", "client", "machine/process", "machine/sim"},
+	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "core"},
+	{"core/router"},
+	{"core/failover", "core/mirror", "core/witness"},
+	{"core/shard"},
+	{"core/lease"},
+	{"core/directory"},
+	{"core/replica", "core/packing", "core/call", "core/admission"},
+	{"core/ownership", "core/placement", "machine", "codec", "limits", "system/quiet"},
 	{"proto"},
 }
 
-// The core runs on a machine.Machine and knows no other world, so that a simulated run can be replayed.
-var core = []string{"core", "router", "failover", "mirror", "witness", "shard", "lease", "directory", "replica", "ownership", "placement", "packing", "call", "admission", "machine", "codec"}
+// inCore reports whether a part runs on a machine.Machine and knows no other world, so that a
+// simulated run can be replayed.
+func inCore(part string) bool {
+	return part == "core" || strings.HasPrefix(part, "core/") || part == "machine" || part == "codec"
+}
 
 var (
 	bannedImports = []string{"math/rand", "math/rand/v2", "crypto/rand", "hash/maphash", "net/http", "os/exec"}
@@ -45,10 +48,13 @@ var (
 
 const module = "tidewell.dev/homeport/"
 
-// part names the row's entry that a folder belongs to.
+// part names the row's entry that a folder belongs to: the nearest on the way up.
 func part(folder string) string {
-	first, _, _ := strings.Cut(strings.TrimPrefix(folder, "internal/"), "/")
-	return first
+	folder = strings.TrimPrefix(folder, "internal/")
+	for row(folder) < 0 && strings.Contains(folder, "/") {
+		folder = path.Dir(folder)
+	}
+	return folder
 }
 
 func row(part string) int {
@@ -96,7 +102,7 @@ func TestImportsRunDownward(t *testing.T) {
 
 func TestTheCoreIsDeterministic(t *testing.T) {
 	sources(t, func(part string, file *ast.File, at func(ast.Node) token.Position) {
-		if !slices.Contains(core, part) {
+		if !inCore(part) {
 			return
 		}
 		ast.Inspect(file, func(node ast.Node) bool {
@@ -121,7 +127,7 @@ func TestTheCoreIsDeterministic(t *testing.T) {
 func TestTheCheckerSharesNoLogicWithTheServer(t *testing.T) {
 	sources(t, func(importer string, file *ast.File, at func(ast.Node) token.Position) {
 		for _, spec := range file.Imports {
-			if folder, ours := strings.CutPrefix(imported(spec), module); ours && importer == "history" && slices.Contains(core, part(folder)) {
+			if folder, ours := strings.CutPrefix(imported(spec), module); ours && importer == "history" && inCore(part(folder)) {
 				t.Errorf("%v: the checker imports %s", at(spec), folder)
 			}
 		}

@@ -22,7 +22,7 @@ type mutant struct {
 	catcher
 }
 
-// edit replaces text that occurs exactly once in a file under internal/.
+// edit replaces text that occurs exactly once in a file under internal/core.
 type edit struct{ file, old, new string }
 
 // catcher is a test, by its package's folder and its name.
@@ -85,7 +85,7 @@ func (c catcher) run(flags ...string) (string, error) {
 func (m mutant) files(t *testing.T) map[string]string {
 	files := map[string]string{}
 	for _, e := range m.edits {
-		name := filepath.Join("internal", e.file)
+		name := filepath.Join("internal/core", e.file)
 		if files[name] == "" {
 			files[name] = read(t, filepath.Join(root, name))
 		}

@@ -13,7 +13,7 @@ var mutants = []mutant{
 	{
 		"carry on after a failed fsync",
 		[]edit{{"replica/sync.go", `h.must(err, "syncing the log")`, ""}},
-		catcher{"internal/replica", "TestAFailedSyncStopsTheNode"},
+		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},
 	},
 	{
 		"acknowledge both early",
@@ -63,12 +63,12 @@ var mutants = []mutant{
 	{
 		"take over without waiting",
 		[]edit{{"lease/keeper.go", " && now.Sub(k.outstanding) >= waitOut", ""}},
-		catcher{"internal/lease", "TestATakeoverWaitsOutWhatEitherGrantorGave"},
+		catcher{"internal/core/lease", "TestATakeoverWaitsOutWhatEitherGrantorGave"},
 	},
 	{
 		"leave no margin for drift",
 		[]edit{{"lease/timing.go", "waitOut = length + length/20", "waitOut = length"}},
-		catcher{"internal/lease", "TestTheMarginsCoverOnePercentOfDriftEachWay"},
+		catcher{"internal/core/lease", "TestTheMarginsCoverOnePercentOfDriftEachWay"},
 	},
 	{
 		"count a lease from its arrival",
@@ -78,12 +78,12 @@ var mutants = []mutant{
 	{
 		"let the witness grant to the accused",
 		[]edit{{"witness/life.go", "!l.active() || other.voted ||", "!l.active() ||"}},
-		catcher{"internal/witness", "TestOnlyALaterAttemptReleasesAVote"},
+		catcher{"internal/core/witness", "TestOnlyALaterAttemptReleasesAVote"},
 	},
 	{
 		"revive a lapsed lease between two sites",
 		[]edit{{"lease/keeper.go", "return now < k.share.expires", "return true"}},
-		catcher{"internal/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
+		catcher{"internal/core/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
 	},
 	{
 		"ignore the epoch that a write asks for",
@@ -100,12 +100,12 @@ var mutants = []mutant{
 	{
 		"apply a batch twice",
 		[]edit{{"shard/inbox.go", "case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:", "case false:"}},
-		catcher{"internal/shard", "TestTheInboxTakesOnlyTheNextBatch"},
+		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
 	},
 	{
 		"take a batch of another term",
 		[]edit{{"shard/inbox.go", "case b.Term != a.Term:", "case false:"}},
-		catcher{"internal/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
+		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
 		"forget idempotency keys across the link",
@@ -115,7 +115,7 @@ var mutants = []mutant{
 	{
 		"expire keys while a region is deposed",
 		[]edit{{"shard/retention.go", " && !a.CutOpen() && !a.CatchingUp() {", " {"}},
-		catcher{"internal/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
+		catcher{"internal/core/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
 	},
 	{
 		"serve a token that has not arrived",
@@ -144,12 +144,12 @@ var mutants = []mutant{
 	{
 		"let a stale replica vote",
 		[]edit{{"replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {", "if false {"}},
-		catcher{"internal/replica", "TestRandomFaults"},
+		catcher{"internal/core/replica", "TestRandomFaults"},
 	},
 	{
 		"compare logs with a mere majority",
 		[]edit{{"replica/compare.go", "enough = false", ""}},
-		catcher{"internal/replica", "TestAnOldDiskWaitsForTheOnlyOtherHolder"},
+		catcher{"internal/core/replica", "TestAnOldDiskWaitsForTheOnlyOtherHolder"},
 	},
 	{
 		"serve after a restart, unconfirmed",

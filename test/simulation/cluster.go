@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/sim"
-	"tidewell.dev/homeport/internal/witness"
+	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

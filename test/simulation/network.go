@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/internal/sim"
+	"tidewell.dev/homeport/internal/machine/sim"
 )
 
 // network is the faults that are in force between machines.

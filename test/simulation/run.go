@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/sim"
+	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/history/workload"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewell.dev/homeport/internal/clock"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/clock"
 )
 
 // delay calls functions a fixed time after it was given them. They fall due in the order they came,

@@ -1,0 +1,214 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+)
+
+// node is admission in front of a first-come, first-served pipeline, in simulated time.
+type node struct {
+	*Control
+	world      *sim.World
+	roundTrip  time.Duration
+	perUnit    time.Duration
+	free       time.Duration // when the pipeline will have done all that it has
+	conditions Conditions
+}
+
+const (
+	capacity  = 40_000
+	roundTrip = 3 * time.Millisecond
+)
+
+func newNode() *node {
+	n := &node{world: sim.NewWorld(1), roundTrip: roundTrip, perUnit: time.Second / capacity}
+	n.Control = New(n.world.Start("node", machine.Peer{Site: machine.East}, 0), func() Conditions { return n.conditions })
+	return n
+}
+
+func (n *node) work(cost Cost, done func()) {
+	now := n.world.Now()
+	n.free = max(n.free, now) + time.Duration(cost)*n.perUnit
+	n.world.After(n.free-now+n.world.Between(n.roundTrip/2, n.roundTrip*3/2), done)
+}
+
+// traffic is writes that arrive at random, whether or not earlier ones were answered.
+type traffic struct {
+	perSecond int
+	waits     []time.Duration
+	shed      int
+}
+
+type write struct {
+	node    *node
+	traffic *traffic
+	cost    Cost
+	sent    time.Duration
+}
+
+func (w write) Shed() { w.traffic.shed++ }
+func (w write) Admit(p Pass) {
+	w.node.work(w.cost, func() {
+		w.traffic.waits = append(w.traffic.waits, w.node.world.Now()-w.sent)
+		p.End(true)
+	})
+}
+
+func (n *node) offer(name string, tenants, perSecond int, cost Cost) *traffic {
+	t, random := &traffic{perSecond: perSecond}, n.world.Rand
+	var send func()
+	send = func() {
+		if t.perSecond > 0 {
+			n.Write(fmt.Sprint(name, random.IntN(tenants)), cost, n.m.Now().Add(3*time.Second), write{n, t, cost, n.world.Now()})
+			n.world.After(time.Duration(random.ExpFloat64()/float64(t.perSecond)*float64(time.Second)), send)
+		}
+	}
+	send()
+	return t
+}
+
+// drain keeps some streams waiting for spare capacity, and counts what they get.
+func (n *node) drain() *traffic {
+	const streams, batch = 8, 80
+	t := &traffic{}
+	var turn func()
+	turn = func() {
+		n.Spare.Begin(batch)
+		n.work(batch, func() {
+			t.waits = append(t.waits, make([]time.Duration, batch)...)
+			n.Spare.End(batch)
+		})
+		n.Spare.Await(turn)
+	}
+	for range streams {
+		n.Spare.Await(turn)
+	}
+	return t
+}
+
+const measured = 4
+
+// settle lets five seconds pass, and then counts for measured more.
+func (n *node) settle(all ...*traffic) {
+	n.world.Run(5 * time.Second)
+	for _, t := range all {
+		t.waits, t.shed = nil, 0
+	}
+	n.world.Run(measured * time.Second)
+}
+
+func (t *traffic) served() int { return len(t.waits) / measured }
+func (t *traffic) p99() time.Duration {
+	return slices.Sorted(slices.Values(t.waits))[len(t.waits)*99/100]
+}
+
+func TestAnOverloadIsShedEarlyAndLeavesNothingBehind(t *testing.T) {
+	n := newNode()
+	all := n.offer("t", 5000, 3*capacity, 1)
+	if n.settle(all); all.served() < capacity*95/100 || all.p99() > 2*(windowTime+shortPatience) {
+		t.Errorf("at three times its capacity the node served %d a second, with a p99 of %v", all.served(), all.p99())
+	}
+	all.perSecond = capacity / 2
+	if n.settle(all); all.shed > 0 || all.p99() > 2*roundTrip {
+		t.Errorf("afterwards it shed %d, with a p99 of %v", all.shed, all.p99())
+	}
+	all.perSecond = 0
+	if n.settle(); len(n.writes.tenants) > 0 || n.writes.flying != 0 || n.writes.sweeping {
+		t.Errorf("an idle node remembers %d tenants and counts %d as under way", len(n.writes.tenants), n.writes.flying)
+	}
+}
+
+func TestAStallIsNotAnOverload(t *testing.T) {
+	n := newNode()
+	all := n.offer("t", 5000, capacity/4, 1)
+	n.settle(all)
+	n.free += 300 * time.Millisecond
+	if n.world.Run(2 * time.Second); all.shed > 0 {
+		t.Errorf("%d writes were shed", all.shed)
+	}
+}
+
+func TestWritesAreShedWhenNoTurnComes(t *testing.T) {
+	n := newNode()
+	n.free = time.Hour
+	all := n.offer("t", 5000, 1000, 1)
+	if n.settle(all); all.shed < 1000*measured*9/10 {
+		t.Errorf("only %d writes were refused", all.shed)
+	}
+}
+
+func TestOneTenantAloneHasTheWholeNode(t *testing.T) {
+	n := newNode()
+	hog := n.offer("hog", 1, capacity*9/10, 1)
+	if n.settle(hog); hog.shed > 0 || hog.served() < capacity*85/100 {
+		t.Errorf("it was served %d a second, and %d were shed", hog.served(), hog.shed)
+	}
+}
+
+func TestOthersHardlyFeelWhatUsesSpareCapacity(t *testing.T) {
+	for name, start := range map[string]func(*node) *traffic{
+		"a flood":      func(n *node) *traffic { return n.offer("hog", 1, 2*capacity, 1) },
+		"bulk imports": func(n *node) *traffic { return n.offer("hog", 4, 2*capacity/100, 100) },
+		"a drain":      (*node).drain,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode()
+			others := n.offer("t", 1000, capacity/10, 1)
+			n.settle(others)
+			usual := others.p99()
+			start(n)
+			n.settle(others)
+			if others.shed > 0 || others.p99() > 2*usual {
+				t.Errorf("their p99 went from %v to %v, and %d were shed", usual, others.p99(), others.shed)
+			}
+			if n.capacity < capacity/2 {
+				t.Errorf("the node did only %.0f a second in all", n.capacity)
+			}
+		})
+	}
+}
+
+func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
+	n := newNode()
+	drain := n.drain()
+	if n.settle(drain); drain.served() < capacity*95/100 {
+		t.Errorf("an idle node drained %d a second", drain.served())
+	}
+	n.conditions.Strained = true
+	if n.settle(drain); drain.served() < slowestPace*9/10 || drain.served() > slowestPace*11/10 {
+		t.Errorf("a strained node drained %d a second", drain.served())
+	}
+	const backlog = 3_000_000
+	n.Spare.Owe(backlog)
+	if n.settle(drain); backlog/drain.served() > int(owedWithin.Seconds()*1.1) {
+		t.Errorf("with a large backlog it drained %d a second", drain.served())
+	}
+}
+
+func TestTheQuietOfACutIsNotWhatADrainIsHeldTo(t *testing.T) {
+	n := newNode()
+	n.offer("t", 1000, capacity/10, 1)
+	n.settle()
+	n.conditions.Cut, n.roundTrip = true, roundTrip/2
+	n.settle()
+	n.conditions.Cut, n.roundTrip = false, roundTrip
+	drain := n.drain()
+	if n.settle(drain); drain.served() < capacity/3 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+func TestALargeWriteDoesNotWaitBehindADrain(t *testing.T) {
+	n := newNode()
+	n.conditions.Strained = true
+	n.drain()
+	large := n.offer("t", 10, 5, 2*allowance)
+	if n.settle(large); large.shed > 0 || large.p99() > patience/4 {
+		t.Errorf("their p99 was %v, and %d were shed", large.p99(), large.shed)
+	}
+}

@@ -1,0 +1,114 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/placement"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// convener creates this node's copy of the directory when there is no steward to say so: in a new
+// region, or when the directory's disks were lost. An empty disk cannot tell those from a directory
+// that lives on elsewhere, so the convener first asks the region.
+type convener struct {
+	*Service
+	placed    bool
+	answered  map[string]bool // knows of no leader, and of no later chart
+	asking    cooldown
+	learning  cooldown
+	reminding cooldown
+}
+
+func (c *convener) needed() bool { return !c.placed && !c.agent.informed() && len(c.voters()) == 0 }
+
+// voters returns those that this node's copy of the directory knows of: none if it is empty or absent.
+func (c *convener) voters() []string {
+	for _, r := range c.host.Copies() {
+		if r.ID == replica.DirectoryGroup {
+			return r.Voters
+		}
+	}
+	return nil
+}
+
+func (c *convener) place(nodes []string) {
+	c.placed = true
+	c.host.Place(replica.DirectoryGroup, nodes)
+}
+
+func (c *convener) tick() {
+	if !c.needed() {
+		return
+	}
+	now, known, seats := c.m.Now(), c.known(), c.seats()
+	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)
+	if remind {
+		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
+	}
+	// If there is a steward the agent will have found it in a few ticks, and the region need not be asked.
+	if !slices.Contains(seats, c.name) || now.Sub(c.started) < 5*tick {
+		return
+	}
+	var silent []string
+	for _, m := range known {
+		if !c.answered[m.Name] {
+			silent = append(silent, m.Name)
+		}
+	}
+	// Too few nodes to hold a directory may stay silent; but a new region needs all its founders.
+	tolerated := placement.Copies - 1
+	if len(c.near.chart.Members) == 0 {
+		tolerated = 0
+	}
+	if len(silent) <= tolerated && c.heardAll() {
+		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
+		c.place(seats)
+		return
+	}
+	if c.asking.due(now, beat(len(known))/2) {
+		for _, name := range silent {
+			to, _ := c.Resolve(name)
+			c.ask(to, false)
+		}
+	}
+	if remind && len(silent) > tolerated {
+		c.m.Log().Warn("the directory cannot form until more nodes are up", "silent", len(silent), "such_as", silent[0])
+	}
+}
+
+// overhear asks for the chart of a node that remembers more than this one.
+func (c *convener) overhear(from machine.Sender, version uint64) {
+	if c.needed() && version > c.near.chart.Version && c.learning.due(c.m.Now(), tick) {
+		c.ask(from.Peer, true)
+	}
+}
+
+func (c *convener) tell(to machine.Sender, ask *directorypb.Ask) {
+	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: c.voters(), Version: c.near.chart.Version}
+	if ask.Chart {
+		t.Chart = c.near.chart
+	}
+	c.send(to.Peer, &directorypb.Message{Body: &directorypb.Message_Tell{Tell: t}})
+}
+
+func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
+	if !c.needed() {
+		return
+	}
+	if t.Chart.GetVersion() > c.near.chart.Version {
+		c.near.publish(amended(&chart{}, t.Chart), c.random())
+		c.chartsChanged()
+	}
+	c.overhear(from, t.Version)
+	c.answered[from.Name] = t.Leader == "" && t.Version <= c.near.chart.Version
+	switch {
+	case t.Leader != "":
+		c.agent.hello(c.peer(t.Leader))
+	case slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name):
+		// The teller's copy is not empty, so this cannot form a group; and it may need this node to find a leader.
+		c.place(t.Voters)
+	}
+}

@@ -1,0 +1,241 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+func (r *region) layout() (layout [][]string) {
+	for _, g := range r.leader().near.chart.Groups[:r.config.Shards] {
+		layout = append(layout, g.Nodes)
+	}
+	return layout
+}
+
+func (r *region) expectLayout(want [][]string) {
+	r.t.Helper()
+	if got := r.layout(); !slices.EqualFunc(got, want, sameNames) {
+		r.t.Errorf("the shards are on\n%v, not\n%v", got, want)
+	}
+}
+
+// seated returns the nodes that hold the directory.
+func (r *region) seated() []*node { return r.named(r.leader().seats()...) }
+
+// forget lets the shards that lived on these nodes alone form again, as they must.
+func (r *region) forget(nodes []*node) {
+	for id, names := range r.layout() {
+		if !slices.ContainsFunc(r.named(names...), func(n *node) bool { return !slices.Contains(nodes, n) }) {
+			delete(r.formed, replica.GroupID(id))
+		}
+	}
+}
+
+func TestARegionRestartsWithoutItsFounders(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	added := r.grow("...")
+	r.retire(r.nodes[:3]...)
+	restart := r.leader().Restart()
+	r.world.Run(2 * keepGap)
+	r.kill(added...)
+	r.wipe(added[1])
+	r.start(added...)
+	r.settle()
+	if now := r.leader().Restart(); !now.Whole || now == restart {
+		t.Errorf("the restart is %v, and was %v", now, restart)
+	}
+}
+
+func TestAWipedRegionFormsAgain(t *testing.T) {
+	r := settledRegion(t, "....", 8)
+	before := r.layout()
+	r.forget(r.nodes)
+	r.wipe(r.nodes...)
+	r.start(r.nodes...)
+	r.settle()
+	r.expectLayout(before)
+}
+
+func TestALostDirectoryIsRebuiltFromTheNodes(t *testing.T) {
+	for name, keepFounders := range map[string]bool{"on founders": true, "on later nodes": false} {
+		t.Run(name, func(t *testing.T) {
+			r := settledRegion(t, "...", 12)
+			r.grow("......")
+			r.settle()
+			if !keepFounders {
+				r.retire(r.nodes[:3]...)
+			}
+			r.must(put("app", "secret"))
+			before, seated := r.layout(), r.seated()
+			r.forget(seated)
+			r.wipe(seated...)
+			r.start(seated...)
+			r.settle()
+			r.expectLayout(before)
+			r.expectCredential("secret", "app")
+		})
+	}
+}
+
+func TestADirectoryFromOldDisksDoesNotReviveOldPlacements(t *testing.T) {
+	r := settledRegion(t, "...", 12)
+	r.must(put("app", "secret"))
+	r.world.Run(2 * keepGap)
+	founders := slices.Clone(r.nodes)
+	var old []*vfs.MemFS
+	for _, n := range founders {
+		old = append(old, n.crashed())
+	}
+	r.grow("...")
+	r.settle()
+	r.must(revoke("app"))
+	before := r.layout()
+	r.kill(founders...)
+	for i, n := range founders {
+		n.disk = old[i]
+	}
+	r.start(founders...)
+	r.settle()
+	r.expectLayout(before)
+	r.expectCredential("secret", "")
+}
+
+func TestWipedFoundersDoNotFormASecondDirectory(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	founders := slices.Clone(r.nodes)
+	r.grow("...")
+	for _, n := range founders {
+		r.must(change("drain", n.name))
+	}
+	r.settle()
+	restart := r.leader().Restart()
+	r.wipe(founders...)
+	r.start(founders...)
+	r.world.Run(time.Minute)
+	r.settle()
+	if r.leader().Restart() != restart {
+		t.Error("the directory formed again")
+	}
+}
+
+func TestShardsOnSilentNodesAreNotFormedAgain(t *testing.T) {
+	r := settledRegion(t, "...", 12)
+	founders := slices.Clone(r.nodes)
+	added := r.grow("...")
+	r.settle()
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.start(founders...)
+	r.world.Run(3 * r.config.ReplaceAfter)
+	for _, n := range founders {
+		if got := len(n.host.Copies()); got != 6+1 || !n.host.Ready() {
+			t.Errorf("%s has %v", n.name, n.host.Copies())
+		}
+	}
+	r.start(added...)
+	r.awaitState(added[2], "up")
+	r.settle()
+}
+
+func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
+	r := settledRegion(t, "......", 12)
+	paused := r.leader()
+	var swapped error
+	paused.Swap("note", 0, []byte("late"), func(err error) { swapped = err })
+	r.world.Blocked = func(from, to machine.Peer) bool { return from == paused.peer }
+	paused.machine.Pause()
+	r.world.Run(3 * r.config.ReplaceAfter)
+
+	// A node that knows nothing can reach only the old steward, which still thinks that it leads.
+	blank := r.nodes[5]
+	r.world.Blocked = func(from, to machine.Peer) bool {
+		return (from == paused.peer || from == blank.peer) != (to == paused.peer || to == blank.peer)
+	}
+	r.wipe(blank)
+	r.start(blank)
+	blank.agent.hello(paused.peer)
+	r.world.Run(10 * time.Millisecond)
+	paused.machine.Resume()
+	r.world.Run(10 * time.Second)
+	if len(blank.host.Copies()) != 0 || !errors.Is(swapped, ErrUnknown) {
+		t.Errorf("the blank node has %v; the swap ended with %v", blank.host.Copies(), swapped)
+	}
+	r.world.Blocked = nil
+	r.awaitState(paused, "up")
+	r.settle()
+}
+func TestAForgottenMoveDoesNotFormTheShardAgain(t *testing.T) {
+	r := settledRegion(t, ".........", 6)
+	seated, source, destination := r.nodes[:3], r.nodes[3:6], r.nodes[6:]
+	order := func(what string, nodes []*node) {
+		for _, n := range nodes {
+			r.must(change(what, n.name))
+		}
+	}
+	order("drain", destination)
+	r.settle()
+	old := []*vfs.MemFS{seated[0].crashed(), seated[1].crashed(), seated[2].crashed()}
+	order("add", destination)
+	order("drain", source)
+	r.settle()
+
+	// All that is up now believes the shards to be on nodes that are up, and empty.
+	r.kill(r.nodes...)
+	r.wipe(source...)
+	for i, n := range seated {
+		n.disk = old[i]
+	}
+	r.start(r.nodes[:6]...)
+	r.world.Run(3 * r.config.ReplaceAfter)
+	r.start(destination...)
+	r.awaitState(destination[2], "up")
+	r.settle()
+}
+
+func TestAChartFromDiskPlacesNothing(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	cell := r.nodes[3:]
+	for _, n := range cell {
+		if err := n.disk.RemoveAll("data/copies"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.start(cell...)
+	r.world.Run(time.Minute)
+	if n := cell[0]; n.Near() == nil || len(n.host.Copies()) != 0 {
+		t.Errorf("it has the atlas %v and the copies %v", n.Near(), n.host.Copies())
+	}
+}
+
+func TestPowerFailsWhileTheRegionForms(t *testing.T) {
+	for after := silence(3); after < silence(3)+time.Second; after += 7 * time.Millisecond {
+		r := newRegion(t, newWorld(uint64(after)), machine.East, "...", 1)
+		r.world.Run(after)
+		r.kill(r.nodes...)
+		clear(r.formed)
+		r.start(r.nodes...)
+		r.settle()
+		r.kill(r.nodes...)
+	}
+}
+
+func TestRemovedFoundersDoNotFoundTheRegionAgain(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	founders := slices.Clone(r.nodes)
+	r.grow("...")
+	r.retire(founders...)
+	r.wipe(founders...)
+	r.start(founders...)
+	r.world.Run(time.Minute)
+	r.settle()
+	r.awaitState(founders[0], "waiting")
+}

@@ -1,0 +1,205 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// After the group's prefix, a key's first byte says what it holds.
+const (
+	keyCredential = 'c' // then the name, a zero and the hash
+	keyDocument   = 'd' // then the name
+	keyGroup      = 'g' // then the id
+	keyMember     = 'm' // then the name
+	keyCounters   = 'n'
+	keyAudit      = 'z' // then the record's number. Last, because Load stops short of it.
+)
+
+func key(kind byte, rest []byte) []byte {
+	return append(append(replica.DirectoryGroup.Prefix(), kind), rest...)
+}
+
+// state is this node's copy of the directory. All but the audit trail is also held in memory.
+type state struct {
+	service *Service
+	group   *replica.Group
+
+	chart     *chart
+	documents map[string]*directorypb.Document
+	counters  *directorypb.Counters
+	// outcomes are those of the commands in the batch being applied.
+	outcomes []outcome
+}
+
+type outcome struct {
+	id  uint64
+	err error
+}
+
+func (s *state) reset() {
+	s.chart, s.documents, s.counters = &chart{}, map[string]*directorypb.Document{}, &directorypb.Counters{}
+}
+
+// Load implements replica.StateMachine, as do Apply, Applied, Changed and Close.
+func (s *state) Load() error {
+	s.reset()
+	prefix := replica.DirectoryGroup.Prefix()
+	it, err := s.group.Store().NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: key(keyAudit, nil)})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		err = s.load(it.Key()[len(prefix):], it.Value())
+	}
+	s.chart.Version = s.counters.ChartVersion
+	return errors.Join(err, it.Close())
+}
+
+func (s *state) load(key, value []byte) error {
+	switch key[0] {
+	case keyCredential:
+		return grow(&s.chart.Credentials).UnmarshalVT(value)
+	case keyGroup:
+		return grow(&s.chart.Groups).UnmarshalVT(value)
+	case keyMember:
+		return grow(&s.chart.Members).UnmarshalVT(value)
+	case keyCounters:
+		return s.counters.UnmarshalVT(value)
+	case keyDocument:
+		d := &directorypb.Document{}
+		s.documents[string(key[1:])] = d
+		return d.UnmarshalVT(value)
+	}
+	return fmt.Errorf("directory: unknown key %q", key)
+}
+
+func grow[T any](list *[]*T) *T {
+	*list = append(*list, new(T))
+	return (*list)[len(*list)-1]
+}
+
+func (s *state) Apply(b *pebble.Batch, entries []replica.Entry) error {
+	w := &writer{batch: b}
+	for _, e := range entries {
+		if e.Restart != nil {
+			s.restart(w, *e.Restart)
+			continue
+		}
+		c := &directorypb.Command{}
+		if err := c.UnmarshalVT(e.Data); err != nil {
+			return fmt.Errorf("directory: command: %w", err)
+		}
+		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(w, c)})
+	}
+	w.set(key(keyCounters, nil), s.counters)
+	return w.err
+}
+
+func (s *state) execute(w *writer, c *directorypb.Command) error {
+	if c.Swap != nil {
+		return s.swap(w, c.Swap)
+	}
+	if c.Amendment != nil {
+		s.amend(w, c.Amendment)
+	}
+	if c.Audit != nil {
+		s.record(w, c.Audit)
+	}
+	return nil
+}
+
+// restart doubts every placement, since the entries that changed them last may have been forgotten.
+func (s *state) restart(w *writer, r replica.Restart) {
+	if r.Whole {
+		s.counters.RestartNonce = r.Nonce
+	}
+	doubt := &chart{}
+	for _, g := range s.chart.Groups {
+		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Weight: g.Weight, Unsure: true})
+	}
+	// The version stays, so that a node that knows of a later one can still tell.
+	doubt.Version = s.chart.Version
+	s.amend(w, doubt)
+}
+
+func (s *state) amend(w *writer, change *chart) {
+	s.chart, s.counters.ChartVersion = amended(s.chart, change), change.Version
+	for _, m := range change.Members {
+		w.set(key(keyMember, []byte(m.Name)), m)
+	}
+	for _, name := range change.Removed {
+		w.delete(key(keyMember, []byte(name)))
+	}
+	for _, g := range change.Groups {
+		w.set(key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), g)
+	}
+	for _, c := range change.Credentials {
+		w.set(key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), c)
+	}
+}
+
+func (s *state) swap(w *writer, swap *directorypb.Swap) error {
+	if s.documents[swap.Name].GetVersion() != swap.Version {
+		return ErrConflict
+	}
+	k := key(keyDocument, []byte(swap.Name))
+	if swap.Value == nil {
+		delete(s.documents, swap.Name)
+		w.delete(k)
+		return nil
+	}
+	s.counters.DocumentVersion++
+	s.documents[swap.Name] = &directorypb.Document{Version: s.counters.DocumentVersion, Value: swap.Value}
+	w.set(k, s.documents[swap.Name])
+	return nil
+}
+
+func (s *state) record(w *writer, r *pb.AuditRecord) {
+	s.counters.AuditRecords++
+	n := s.counters.AuditRecords
+	w.set(auditKey(n), r)
+	if n > auditRecords {
+		w.delete(auditKey(n - auditRecords))
+	}
+}
+
+func (s *state) Applied() {
+	outcomes := s.outcomes
+	s.outcomes = nil
+	if st := s.service.steward; st != nil {
+		st.applied(outcomes)
+	}
+}
+
+func (s *state) Changed(status replica.Status) { s.service.changed(status) }
+
+func (s *state) Close() {
+	s.service.state = nil
+	s.service.changed(replica.Status{})
+}
+
+// writer writes to a batch and keeps the first error.
+type writer struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (w *writer) set(key []byte, value codec.Message) {
+	if w.err == nil {
+		w.err = w.batch.Set(key, codec.Encode(value), nil)
+	}
+}
+
+func (w *writer) delete(key []byte) {
+	if w.err == nil {
+		w.err = w.batch.Delete(key, nil)
+	}
+}

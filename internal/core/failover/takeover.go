@@ -1,0 +1,187 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/failover/failoverpb"
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// self is the actor of what no operator ordered.
+const self = "homeport"
+
+// cutSurveyEvery paces surveys during a cut, which may become a takeover.
+const cutSurveyEvery = 2 * time.Second
+
+// watch is what a leader knows of takeovers. Package lease decides them and each shard commits its
+// own, so there is only their progress to record and their end to notice.
+type watch struct {
+	// takeover is the latest operation of that kind.
+	takeover *job
+	// theirs is how many tenants the other region owned at the last survey.
+	theirs    uint64
+	surveying bool
+	surveyed  machine.Instant
+	// reinstated is the last term whose end this leader has put in the audit trail.
+	reinstated uint64
+}
+
+func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*pb.Response)) {
+	there := l.region.Other().Name()
+	switch {
+	case !r.GetFrom().Valid():
+		reply(pb.Errorf(pb.Code_CODE_INVALID, "from must be east or west").Response())
+	case r.GetFrom() == l.region:
+		reply(pb.Errorf(pb.Code_CODE_CONFLICT, "a failover is carried out by the survivor; send it to %s", there).Response())
+	case r.GetDryRun():
+		l.plan(actor, reply)
+	default:
+		reason := "ordered by " + actor
+		if r.GetConfirmDown() {
+			reason += ", who confirmed that " + there + " is down"
+		}
+		given := l.m.Now()
+		l.survey(func([]*pb.ShardStatus) {
+			if l.m.Now().Sub(given) >= lease.WordLasts {
+				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
+				return
+			}
+			l.lease.TakeOver(reason, r.GetConfirmDown(), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
+		})
+	}
+}
+
+// ordered answers an operator's order. If the region ruled already, it is with that takeover.
+func (l *leadership) ordered(actor, reason string, err *pb.Error, reply func(*pb.Response)) {
+	if err == nil && l.over() {
+		err = leaderChanged()
+	}
+	if err != nil {
+		reply(err.Response())
+		return
+	}
+	l.directory.Audit(actor, kindFailover, reason)
+	j := l.recordTakeover(l.lease.Standing())
+	if j.stored {
+		reply(l.getOperation(j.record.GetOperation().GetId()))
+	} else {
+		j.callers = append(j.callers, reply)
+	}
+}
+
+// recordTakeover returns the operation for this region's reign, and begins it if there is none.
+func (l *leadership) recordTakeover(standing lease.Standing) *job {
+	if l.takeover == nil || l.takeover.record.GetTerm() != standing.Term {
+		o := &pb.Operation{Kind: kindFailover, Total: l.theirs, Detail: standing.Reason}
+		l.takeover = l.begin(&failoverpb.Record{Operation: o, Term: standing.Term, To: l.region}, nil)
+		l.directory.Audit(self, "takeover", fmt.Sprintf("term %d, from %s: %s", standing.Term, l.region.Other().Name(), standing.Reason))
+		l.advance(l.takeover)
+	}
+	return l.takeover
+}
+
+// watchTakeover surveys the shards while there is a takeover to expect, follow or end.
+func (l *leadership) watchTakeover() {
+	standing := l.lease.Standing()
+	if standing.Term == 0 || standing.Waiting {
+		return
+	}
+	rules := standing.Deposed == l.region.Other()
+	if rules {
+		l.recordTakeover(standing)
+	}
+	following := l.takeover != nil && l.takeover.running()
+	expecting := !rules && !standing.LinkUp && l.m.Now().Sub(l.surveyed) >= cutSurveyEvery
+	if l.surveying || !following && !expecting && (!rules || !standing.LinkUp) {
+		return
+	}
+	l.surveying = true
+	l.survey(func(shards []*pb.ShardStatus) {
+		l.surveying = false
+		if l.over() {
+			return
+		}
+		if rules {
+			l.reinstate(standing, shards)
+		}
+		if l.takeover != nil && l.takeover.running() {
+			l.follow(l.takeover, shards)
+		}
+	})
+}
+
+func (l *leadership) survey(done func([]*pb.ShardStatus)) {
+	l.shards.Survey(func(shards []*pb.ShardStatus) {
+		l.surveyed, l.theirs = l.m.Now(), 0
+		var term uint64
+		for _, s := range shards {
+			l.theirs += s.GetTenants() - s.GetTenantsOwned()
+			term = max(term, s.GetTerm())
+		}
+		l.lease.ShardsAt(term)
+		done(shards)
+	})
+}
+
+// reinstate ends a takeover once no shard has anything of it left to exchange.
+func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
+	unsettled := func(s *pb.ShardStatus) bool {
+		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
+		return s.GetTerm() < standing.Term || lostTie || !s.GetSettled()
+	}
+	if !standing.Ripe || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
+		return
+	}
+	l.lease.Reinstate(standing.Term)
+	if l.reinstated != standing.Term {
+		l.reinstated = standing.Term
+		l.directory.Audit(self, "reinstatement", fmt.Sprintf("%s has rejoined in term %d", l.region.Other().Name(), standing.Term))
+	}
+}
+
+// follow records how far the shards have taken over.
+func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
+	var left uint64
+	finished := len(shards) > 0
+	for _, s := range shards {
+		if s.GetTerm() < j.record.GetTerm() {
+			left += s.GetTenants() - s.GetTenantsOwned()
+			finished = false
+		}
+	}
+	if finished {
+		l.finish(j)
+		return
+	}
+	o := j.record.GetOperation()
+	total := max(o.GetTotal(), left)
+	if done := total - left; !slices.Contains(shards, nil) && (done > o.GetDone() || total > o.GetTotal()) {
+		o.Done, o.Total, j.dirty = max(done, o.GetDone()), total, true
+		l.save(j)
+	}
+}
+
+// finish ends a takeover with the shards' own count of the tenants that they took.
+func (l *leadership) finish(j *job) {
+	l.surveying = true
+	request := &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}
+	l.shards.Do(self, request, func(r *pb.Response) {
+		l.surveying = false
+		if l.over() || !j.running() || r.GetError() != nil {
+			return
+		}
+		o := j.record.GetOperation()
+		for _, t := range r.GetListTakeovers().GetItems() {
+			if t.GetTerm() == j.record.GetTerm() && t.GetFrom() == l.region.Other() {
+				o.Total = t.GetTenants()
+			}
+		}
+		o.Done = o.GetTotal()
+		j.end(stateDone, o.GetDetail())
+		l.save(j)
+	})
+}

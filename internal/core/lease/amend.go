@@ -1,0 +1,176 @@
+package lease
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// wishes is what a keeper has been told from above and has yet to put in the charter.
+type wishes struct {
+	order *order
+	vouch bool
+	// settled is a term under which every shard has settled.
+	settled uint64
+	// shardsTerm is the highest term that any shard has reported.
+	shardsTerm uint64
+}
+
+// order is an operator's order to take over.
+type order struct {
+	reason      string
+	confirmDown bool
+	given       machine.Instant
+}
+
+// amendment is a charter to replace the current one.
+type amendment struct {
+	charter *leasepb.Charter
+	// what says what changed, for the log.
+	what string
+	// vouch says that it carries out a vouch.
+	vouch bool
+	// seed says that it rests on an operator's word, which starts one lease.
+	seed bool
+}
+
+// amend returns the next change that the charter needs, or nil. Each is worked out afresh from the
+// current charter, so one that is lost with its leader is simply made again by the next.
+func (k *keeper) amend(now machine.Instant) *amendment {
+	c := k.charter.CloneVT()
+	switch {
+	case k.vouch:
+		k.confirm(c)
+		c.Vouched, c.Alone = true, !k.witnessUp(now)
+		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, seed: c.GetAlone()}
+	case k.waiting():
+		return k.endWait(now, c)
+	case !k.current():
+		k.adopt(c)
+		return &amendment{charter: c, what: "learned of a later reign"}
+	case k.rules() && k.settled == c.GetReign().GetTerm():
+		c.Reign.Reinstated, c.Voted, c.Alone = true, false, false
+		c.Attempt++
+		return &amendment{charter: c, what: "reinstated the other region"}
+	case k.hasVote() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
+		k.decide(c)
+		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
+		return &amendment{charter: c, what: "took over, with the witness's vote"}
+	case k.overridden(now):
+		k.decide(c)
+		k.supposeDeposed(now, c)
+		c.Alone = true
+		return &amendment{charter: c, what: "took over, on an operator's word", seed: true}
+	default:
+		return k.tidy(now, c)
+	}
+}
+
+// endWait confirms a restarted directory, if anyone can.
+func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
+	switch {
+	case now.Sub(k.awake) < listen:
+		return nil // the witness or a node may know of a reign that both directories have missed
+	case k.farHeard != 0:
+		k.confirm(c)
+		return &amendment{charter: c, what: "confirmed by the other region"}
+	case k.rules() && k.hasVote() && !k.share.reign.Outranks(c.GetReign()):
+		// The decision is on this region's own disks and the vote still stands, so nothing has been
+		// decided since. A directory that had to be told of its own reign gets no such credit.
+		k.confirm(c)
+		c.Voted = k.charter.GetVoted()
+		return &amendment{charter: c, what: "confirmed by the witness"}
+	default:
+		return nil
+	}
+}
+
+// confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so
+// neither is taken on trust.
+func (k *keeper) confirm(c *leasepb.Charter) {
+	if k.waiting() {
+		c.Incarnation, c.Voted, c.Vouched, c.Alone = k.incarnation, false, false, false
+	}
+	k.adopt(c)
+}
+
+// adopt takes the best reign heard. An attempt belongs to the reign it was made in.
+func (k *keeper) adopt(c *leasepb.Charter) {
+	if k.share.reign.Outranks(c.GetReign()) {
+		c.Reign, c.Voted, c.Alone = k.share.reign, false, false
+		c.Attempt++
+	}
+}
+
+// overridden reports whether an order may go ahead without the vote, which would be safer.
+func (k *keeper) overridden(now machine.Instant) bool {
+	return k.order != nil && k.order.confirmDown && !k.rules() &&
+		(!k.witnessUp(now) || now.Sub(k.order.given) >= voteWait)
+}
+
+// decide begins this region's reign. Shards take over only for a term above their own, and theirs
+// may be above that of a directory that came back from old disks.
+func (k *keeper) decide(c *leasepb.Charter) {
+	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
+		k.region.Name(), k.region.Other().Name(), Silence)
+	if k.order != nil {
+		reason = k.order.reason
+	}
+	c.Reign = &leasepb.Reign{
+		Term:       max(c.GetReign().GetTerm(), k.shardsTerm) + 1,
+		Ruler:      k.region,
+		Reason:     reason,
+		RulerFloor: k.share.floor,
+	}
+}
+
+// supposeDeposed has a region whose lease has lapsed leave a term out. The other may have taken over
+// in that term before it went down, and with no vote nobody can say. So nothing is acknowledged
+// until the shards have taken over, they raise the epochs of their own tenants too, and this reign
+// outranks that one.
+func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
+	if now >= k.share.expires && k.charter.GetReign().Deposed() != k.region {
+		c.Reign.RulerFloor = c.Reign.Term
+		c.Reign.Term++
+	}
+}
+
+// tidy makes the changes that decide nothing about who rules.
+func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
+	w := k.witness
+	switch {
+	case w != nil && w.Replaces != nil && w.GetReplaces() == c.GetWitness():
+		c.Witness = w.GetStamp().GetLife()
+		return &amendment{charter: c, what: "registered a new life of the witness"}
+	case k.registered() && w.GetAttempt() > c.GetAttempt():
+		c.Attempt = w.GetAttempt() + 1
+		return &amendment{charter: c, what: "caught up with attempts that the directory had forgotten"}
+	case !k.rules() && (k.hasVote() || k.accused != 0 && now.Sub(k.accused) >= length):
+		// A vote fences the other region wherever it depends on the witness. Give up one that is no
+		// longer wanted, or that may have been cast without its answer getting here.
+		c.Attempt++
+		return &amendment{charter: c}
+	case k.rules() && !c.GetVoted() && k.hasVote() && w.GetGranted():
+		c.Voted, c.Alone = true, false
+		return &amendment{charter: c, what: "the witness now holds this region's vote"}
+	case c.GetAlone() && !k.alone():
+		c.Alone = false
+		return &amendment{charter: c}
+	case c.GetVouched() && k.farHeard.Sub(k.vouched) >= vouchShown:
+		c.Vouched = false
+		return &amendment{charter: c}
+	default:
+		return nil
+	}
+}
+
+// amended runs once an amendment proposed at that time is applied.
+func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
+	if a.vouch {
+		k.vouch, k.vouched = false, now
+	}
+	if a.seed {
+		k.share.extend(proposed, length)
+	}
+}

@@ -1,0 +1,214 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// keeper is the rules that a directory's leader follows, for one spell of leadership. It does no
+// I/O: the shell shows it the time, the charter and the answers, and it says what to ask, what to
+// answer and (in amend.go) which charter should come next.
+type keeper struct {
+	config Config
+	region pb.Region
+	share  *share
+
+	charter *leasepb.Charter
+	// incarnation is the nonce of the directory's last whole restart.
+	incarnation uint64
+
+	// began is when this leadership did. Since awake, no two beats were a Gap apart.
+	began, awake, lastBeat machine.Instant
+	// farHeard and witnessHeard are when the latest ask that each answered was made.
+	farHeard, witnessHeard machine.Instant
+	witness                *leasepb.WitnessAnswer
+	// granted is when the latest ask that either of them granted was made.
+	granted machine.Instant
+
+	// outstanding is the latest moment from which a lease of the other region may count, as far as
+	// this region's own grants go and, once it rules, as far as the witness's go.
+	outstanding machine.Instant
+	// witnessQuiet is the same for the witness's grants, as of its latest answer.
+	witnessQuiet machine.Instant
+	// votedTerm is that of the latest takeover that this keeper proposed on a vote.
+	votedTerm uint64
+	// accused is when the current attempt was first put to the witness.
+	accused machine.Instant
+	// vouched is when the charter last took a vouch, or else when this leadership began.
+	vouched machine.Instant
+
+	wishes
+}
+
+// newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
+// followed it, so every lease that it gave counts from before now.
+func newKeeper(c Config, s *share, now machine.Instant) *keeper {
+	return &keeper{
+		config: c, region: s.region, share: s,
+		began: now, awake: now, lastBeat: now, outstanding: now, vouched: now,
+	}
+}
+
+// firstCharter stands in for the document until there is one.
+func firstCharter() *leasepb.Charter {
+	return &leasepb.Charter{Reign: &leasepb.Reign{Term: 1}, Attempt: 1}
+}
+
+// observe shows the keeper the charter as the directory has applied it.
+func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation uint64) {
+	if c.GetReign().Outranks(k.charter.GetReign()) {
+		// The other region may have granted its own lease until just now, as the ruler or without a
+		// witness. Only a vote says otherwise.
+		if c.GetVoted() && k.votedTerm == c.GetReign().GetTerm() {
+			k.outstanding = max(k.outstanding, k.witnessQuiet)
+		} else {
+			k.outstanding = now
+		}
+	}
+	if c.GetAttempt() != k.charter.GetAttempt() {
+		k.accused = 0
+	}
+	k.charter, k.incarnation = c, incarnation
+	k.share.learn(c.GetReign())
+}
+
+// waiting reports whether the directory restarted as a whole, and may have forgotten anything.
+func (k *keeper) waiting() bool { return k.charter.GetIncarnation() != k.incarnation }
+
+// current reports whether the charter is confirmed, and nobody has told of a later reign.
+func (k *keeper) current() bool { return !k.waiting() && !k.share.reign.Outranks(k.charter.GetReign()) }
+
+func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
+
+// beat runs after a quorum read begun at asked. It extends the lease if the region may do so by
+// itself, and returns what to ask of the other region and of the witness.
+func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
+	if now.Sub(k.lastBeat) >= Gap {
+		k.awake = now // silence that fell while this process slept says nothing about the others
+	}
+	k.lastBeat = now
+	if k.grantsItself(now) {
+		k.share.extend(asked, length)
+	}
+	ask := &leasepb.Ask{
+		Charter:    k.charter,
+		Waiting:    k.waiting(),
+		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= Gap,
+		Accusation: k.accusation(now),
+		Echo:       k.witness.GetStamp(),
+	}
+	if ask.GetAccusation() != leasepb.Accusation_ACCUSATION_NONE && k.accused == 0 {
+		k.accused = now
+	}
+	return ask
+}
+
+func (k *keeper) grantsItself(now machine.Instant) bool {
+	switch {
+	case !k.current():
+		return false
+	case k.rules() && k.charter.GetVoted() && now.Sub(k.awake) >= listen:
+		return true // the witness holds the vote, so nobody can take over in turn
+	case k.config.Witness == "" || k.alone():
+		// Only an operator's word stands behind this region. A lapse shows that it was down, and so
+		// that an operator may have truly said so to the other.
+		return now < k.share.expires
+	default:
+		return false
+	}
+}
+
+// alone reports whether the region goes on as if there were no witness. A ruler does so until a
+// witness holds its vote, and any other region until somebody grants to it.
+func (k *keeper) alone() bool { return k.charter.GetAlone() && (k.rules() || k.granted <= k.vouched) }
+
+func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
+	switch {
+	case !k.current() || k.rules() || k.config.Witness == "":
+		return leasepb.Accusation_ACCUSATION_NONE
+	case k.order != nil:
+		return leasepb.Accusation_ACCUSATION_ORDERED
+	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
+		return leasepb.Accusation_ACCUSATION_NONE
+	case now.Sub(max(k.awake, k.farHeard)) >= Silence:
+		return leasepb.Accusation_ACCUSATION_SILENT
+	default:
+		return leasepb.Accusation_ACCUSATION_NONE
+	}
+}
+
+// answer runs after a quorum read begun after the other region's ask arrived.
+func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAnswer {
+	theirs := ask.GetCharter().GetReign()
+	k.share.learn(theirs)
+	best := k.share.reign
+	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
+	// writes that were stranded since.
+	granted := !k.waiting() && !ask.GetWaiting() && !k.rules() && !best.Rules(k.region) && !best.Outranks(theirs)
+	if granted {
+		k.outstanding = now
+	}
+	return &leasepb.RegionAnswer{Asked: ask.GetStamp(), Reign: best, Granted: granted}
+}
+
+// hearRegion takes the other region's answer to an ask of this life.
+func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
+	k.share.learn(a.GetReign())
+	asked := machine.Instant(a.GetAsked().GetInstant())
+	if asked < k.began {
+		return
+	}
+	k.farHeard = max(k.farHeard, asked)
+	if a.GetGranted() {
+		k.take(asked)
+	}
+}
+
+// hearWitness takes the witness's answer to an ask of this life.
+func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
+	k.share.learn(a.GetReign())
+	asked := machine.Instant(a.GetAsked().GetInstant())
+	if asked < k.began || asked < k.witnessHeard {
+		return
+	}
+	k.witness, k.witnessHeard = a, asked
+	k.witnessQuiet = max(k.witnessQuiet, now.Add(-time.Duration(a.GetQuiet())))
+	if a.GetGranted() && k.registered() {
+		k.take(asked)
+	}
+}
+
+func (k *keeper) take(asked machine.Instant) {
+	k.granted = max(k.granted, asked)
+	k.share.extend(asked, length)
+}
+
+// registered reports whether the witness's latest answer came from the life that the charter names.
+func (k *keeper) registered() bool {
+	return k.witness != nil && k.witness.GetStamp().GetLife() == k.charter.GetWitness()
+}
+
+// hasVote reports whether the witness holds a vote for the current attempt. It does so for as long
+// as the charter names that attempt and that life, however old the answer is.
+func (k *keeper) hasVote() bool {
+	return k.registered() && k.witness.GetVoted() && k.witness.GetAttempt() == k.charter.GetAttempt()
+}
+
+func (k *keeper) witnessUp(now machine.Instant) bool {
+	if k.witness == nil && now.Sub(k.began) < Gap {
+		return k.share.word.GetWitnessUp() // the last leader's word, until there has been time to ask
+	}
+	return k.registered() && k.witness.GetActive() && now.Sub(k.witnessHeard) < Gap
+}
+
+func (k *keeper) word(now machine.Instant) *leasepb.Word {
+	return &leasepb.Word{
+		Ripe:      k.current() && k.rules() && now.Sub(k.outstanding) >= waitOut,
+		Waiting:   k.waiting(),
+		Vouched:   !k.waiting() && k.charter.GetVouched(),
+		WitnessUp: k.witnessUp(now),
+	}
+}

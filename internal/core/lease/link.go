@@ -1,0 +1,52 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// partners is how many far nodes a node tries before it calls the link down.
+const partners = 3
+
+// link is a node's own view of the link. Each node probes one far node, so the view depends on no
+// leader, and its cost does not grow with the regions.
+type link struct {
+	partner machine.Peer
+	// probed is when the latest probe that got an answer was sent.
+	probed machine.Instant
+	// told is when its neighbours last saw the link, for a node that has started since.
+	told machine.Instant
+}
+
+func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.probed) < linkTimeout }
+
+// seen returns when the link was last known to be up, or zero.
+func (l *link) seen() machine.Instant { return cmp.Or(l.probed, l.told) }
+
+// targets returns whom the node of that rank in its region should probe.
+func (l *link) targets(now machine.Instant, rank int, far *directory.Atlas) []machine.Peer {
+	if l.probed != 0 && now.Sub(l.probed) < overdue {
+		return []machine.Peer{l.partner}
+	}
+	if far == nil {
+		return nil
+	}
+	members := slices.DeleteFunc(slices.Clone(far.Members), func(m directory.Member) bool { return m.Down })
+	if len(members) < partners {
+		members = far.Members
+	}
+	var peers []machine.Peer
+	for i := range min(partners, len(members)) {
+		peers = append(peers, members[(rank+i)%len(members)].Peer)
+	}
+	return peers
+}
+
+func (l *link) answered(from machine.Peer, probed machine.Instant) {
+	if probed > l.probed {
+		l.partner, l.probed = from, probed
+	}
+}

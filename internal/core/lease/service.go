@@ -1,0 +1,217 @@
+// Package lease decides whether a region may acknowledge writes.
+//
+// A directory's leader asks the other region and the witness for the region's lease, and either may
+// grant it. Every node asks the leader for what is left. A lease always counts from when it was
+// asked for, so a late message or a paused process can only shorten it.
+//
+// Invariants, as long as clocks drift by at most 1% and no operator's word is false:
+//
+//   - Once any node of a ruler is Ripe, no node of the other region Holds an earlier term, ever again.
+//   - A region rules only on the witness's vote or an operator's word, and the witness does not hold
+//     votes of its own casting for both.
+//   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
+//     one document, the charter.
+//   - Every message carries the sender's reign, and nothing is granted to one that is behind.
+//
+// The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
+package lease
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Config is the same on every node of a region.
+type Config struct {
+	// Witness is the witness's peer address, or "" for two sites.
+	Witness string
+	// ManualFailover leaves every takeover to an operator's order.
+	ManualFailover bool
+}
+
+// Service is one node's part in the right to write. It implements Holder.
+type Service struct {
+	m         machine.Machine
+	directory *directory.Service
+	config    Config
+
+	view view
+	// published is the copy of view that other goroutines read.
+	published atomic.Pointer[view]
+	// leading is nil unless this node leads the directory.
+	leading *leadership
+}
+
+type view struct {
+	share share
+	link  link
+}
+
+// New starts the service. Call it on the loop.
+func New(m machine.Machine, d *directory.Service, c Config) *Service {
+	s := &Service{m: m, directory: d, config: c}
+	s.view.share.region = m.Self().Site.Region()
+	s.publish()
+	machine.Receive(m, machine.TopicLease, s.receiveNear)
+	machine.Receive(m, machine.TopicGrant, s.receiveFar)
+	machine.Every(m, beat, s.tick)
+	return s
+}
+
+// Holds implements Holder.
+func (s *Service) Holds(term uint64) bool {
+	// Load before reading the clock: a pause between the two must count against the lease.
+	v := s.published.Load()
+	return v.share.holds(s.m.Now(), term)
+}
+
+// Standing implements Holder.
+func (s *Service) Standing() Standing {
+	v := s.published.Load()
+	reign, word := v.share.reign, v.share.word
+	witness := "down"
+	if s.config.Witness == "" {
+		witness = "none"
+	} else if word.GetWitnessUp() {
+		witness = "up"
+	}
+	return Standing{
+		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
+		Ripe: word.GetRipe(), Waiting: word.GetWaiting(), Vouched: word.GetVouched(),
+		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.seen(), Witness: witness,
+	}
+}
+
+func (s *Service) publish() {
+	v := s.view
+	s.published.Store(&v)
+}
+
+func (s *Service) tick() {
+	now := s.m.Now()
+	if l := s.leadership(); l != nil {
+		l.beat()
+	}
+	for _, peer := range s.shareSources(now) {
+		s.askShare(peer)
+	}
+	ping := &leasepb.Envelope{Body: &leasepb.Envelope_Ping{Ping: s.stamp(now)}}
+	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Far()) {
+		s.send(peer, ping)
+	}
+}
+
+// shareSources returns whom to ask for the lease now. While the leader is silent the directory's
+// other members may have more left than this node. So may they when this node has just come to lead,
+// and between two sites nothing else would start its lease.
+func (s *Service) shareSources(now machine.Instant) []machine.Peer {
+	share := &s.view.share
+	holding, age := now < share.expires, now.Sub(share.wordAsked)
+	every := shareEvery(s.directory.Near())
+	if holding && age < every {
+		return nil
+	}
+	leader, known := s.directory.Leader()
+	if known && s.leading == nil && age < every+overdue {
+		return []machine.Peer{leader}
+	}
+	peers := directoryPeers(s.directory.Near())
+	if known && !slices.Contains(peers, leader) {
+		peers = append(peers, leader)
+	}
+	return slices.DeleteFunc(peers, func(p machine.Peer) bool { return p == s.m.Self().Peer })
+}
+
+func (s *Service) askShare(peer machine.Peer) {
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), Reign: s.view.share.reign}
+	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
+}
+
+func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
+	share := &s.view.share
+	switch body := e.GetBody().(type) {
+	case *leasepb.Envelope_ShareAsk:
+		share.learn(body.ShareAsk.GetReign())
+		offer := share.offer(s.m.Now(), body.ShareAsk)
+		if seen := s.view.link.seen(); seen != 0 {
+			offer.LinkSilence = int64(s.m.Now().Sub(seen))
+		}
+		if s.leadership() != nil {
+			offer.Word = share.word
+		}
+		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
+	case *leasepb.Envelope_Share:
+		if s.stamped(body.Share.GetAsked()) {
+			share.accept(body.Share)
+			if silence := time.Duration(body.Share.GetLinkSilence()); silence > 0 && s.view.link.told == 0 {
+				s.view.link.told = s.m.Now().Add(-silence)
+			}
+		}
+	case *leasepb.Envelope_Nudge:
+		s.askShare(from.Peer)
+	}
+}
+
+func (s *Service) receiveFar(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
+	switch body := e.GetBody().(type) {
+	case *leasepb.Envelope_Ping:
+		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}})
+	case *leasepb.Envelope_Pong:
+		if from.Site != machine.Witness && s.stamped(body.Pong) {
+			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()))
+		}
+	default:
+		if l := s.leadership(); l != nil {
+			l.receive(from, e)
+		}
+	}
+}
+
+func (s *Service) send(to machine.Peer, e *leasepb.Envelope) {
+	topic := machine.TopicGrant
+	if to.Site == s.m.Self().Site {
+		topic = machine.TopicLease
+	}
+	s.m.Send(to, topic, codec.Encode(e))
+}
+
+func (s *Service) stamp(at machine.Instant) *leasepb.Stamp {
+	return &leasepb.Stamp{Life: s.m.Self().Life, Instant: int64(at)}
+}
+
+// stamped reports whether this process made the stamp. An earlier life's clock means nothing here.
+func (s *Service) stamped(stamp *leasepb.Stamp) bool {
+	return stamp.GetLife() == s.m.Self().Life && machine.Instant(stamp.GetInstant()) <= s.m.Now()
+}
+
+// rank returns this node's place among its region's members.
+func (s *Service) rank() int {
+	near := s.directory.Near()
+	if near == nil {
+		return 0
+	}
+	rank, _ := slices.BinarySearchFunc(near.Members, s.m.Self().Name, func(m directory.Member, name string) int {
+		return strings.Compare(m.Name, name)
+	})
+	return rank
+}
+
+func directoryPeers(a *directory.Atlas) []machine.Peer {
+	if a == nil {
+		return nil
+	}
+	peers := make([]machine.Peer, len(a.Directory))
+	for i, member := range a.Directory {
+		peers[i] = a.Members[member].Peer
+	}
+	return peers
+}

@@ -1,0 +1,70 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// share is one node's part of its region's right to write. It is a value: the loop changes its own
+// and publishes copies.
+type share struct {
+	region pb.Region
+	// reign is the highest heard from anyone, so it may be ahead of the directory's charter.
+	reign *leasepb.Reign
+	// floor is the last term in which the region was deposed. It never falls.
+	floor   uint64
+	expires machine.Instant
+
+	// word is the leader's latest, and wordAsked is when it was asked for.
+	word      *leasepb.Word
+	wordAsked machine.Instant
+}
+
+func (s *share) holds(now machine.Instant, term uint64) bool {
+	return now < s.expires && term >= s.floor
+}
+
+// learn adopts a higher reign, and reports whether it was one.
+func (s *share) learn(r *leasepb.Reign) bool {
+	if !r.Outranks(s.reign) {
+		return false
+	}
+	s.reign, s.floor = r, max(s.floor, r.Floor(s.region))
+	if r.Deposed() == s.region {
+		s.expires = 0
+	}
+	if s.word.GetRipe() {
+		s.word = s.word.CloneVT()
+		s.word.Ripe = false // it was said of another reign
+	}
+	return true
+}
+
+// extend takes a lease that counts from asked.
+func (s *share) extend(asked machine.Instant, lasts time.Duration) {
+	if lasts > 0 && s.reign.Deposed() != s.region {
+		s.expires = max(s.expires, asked.Add(lasts))
+	}
+}
+
+// offer passes on what is left. Any node may, however stale: the other region waits out the whole
+// lease, wherever in this one it has got to.
+func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
+	return &leasepb.Share{Asked: ask.GetStamp(), Reign: s.reign, Remaining: int64(max(s.expires.Sub(now), 0))}
+}
+
+// accept takes another node's offer, which answers an ask of this life.
+func (s *share) accept(offer *leasepb.Share) {
+	if s.reign.Outranks(offer.GetReign()) {
+		return
+	}
+	s.learn(offer.GetReign())
+	asked := machine.Instant(offer.GetAsked().GetInstant())
+	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), length)))
+	if offer.GetWord() != nil && asked >= s.wordAsked {
+		s.word, s.wordAsked = offer.GetWord(), asked
+	}
+}

@@ -1,0 +1,57 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// commitAllowance is how long before its sender gives up a far write must have been proposed.
+const commitAllowance = 250 * time.Millisecond
+
+// FarWrite is a write on its way to the region that owns its tenant.
+type FarWrite struct {
+	Request *pb.Request
+	Actor   string
+	// Epoch is the tenant's, as the sender knows it.
+	Epoch uint64
+	// Deadline is when the sender gives up or, at the receiver, the last instant to propose it.
+	Deadline machine.Instant
+}
+
+// Forward sends a write to the shard's twin and calls done once. A nil response means that nothing
+// was applied and that it is worth looking for the owner again.
+//
+// TCP would deliver a write after a cut of any length, and that would be a queued write. So it
+// expires, in the clock of the very process that receives it: no two clocks need agree.
+func (mr *Mirror) Forward(id uint32, w FarWrite, done func(*pb.Response)) {
+	s := mr.stream(id)
+	if s == nil || !s.flowing() {
+		done(nil)
+		return
+	}
+	clock := &s.peer.clock
+	question := &mirrorpb.FarWrite{
+		Request: w.Request, Actor: w.Actor, Epoch: w.Epoch,
+		Life: clock.life, Expiry: int64(clock.atLeast(w.Deadline.Add(-commitAllowance))),
+	}
+	mr.far.Ask(s.peer.address, question, w.Deadline, func(answer *mirrorpb.FarAnswer) {
+		if answer == nil {
+			done(pb.Unknownf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and did not answer; retry with the same idempotency key", mr.region.Other().Name()).Response())
+			return
+		}
+		done(answer.Response)
+	})
+}
+
+func (mr *Mirror) receiveFarWrite(_ machine.Sender, w *mirrorpb.FarWrite, answer func(*mirrorpb.FarAnswer)) {
+	expiry := machine.Instant(w.Expiry)
+	if w.Life != mr.m.Self().Life || mr.m.Now() >= expiry || w.Request == nil {
+		answer(&mirrorpb.FarAnswer{})
+		return
+	}
+	mr.ServeFar(FarWrite{Request: w.Request, Actor: w.Actor, Epoch: w.Epoch, Deadline: expiry},
+		func(r *pb.Response) { answer(&mirrorpb.FarAnswer{Response: r}) })
+}

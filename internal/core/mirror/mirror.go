@@ -1,0 +1,143 @@
+// Package mirror is the link between the regions. For each shard that this node leads it keeps a
+// stream to the shard's twin: the leader of the same shard in the other region.
+//
+// A stream ships the outbox and feeds the inbox, measures lag, carries far writes, and proposes
+// whatever the twin's account or the region's standing calls for: a takeover, the steps of a rejoin,
+// a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
+// stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
+//
+// Streams whose twins are on one node share that node's envelopes, heartbeats and timers.
+package mirror
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// pulsePeriod is how often a stream looks around, and an idle pair of nodes exchanges heartbeats.
+	pulsePeriod = 50 * time.Millisecond
+	// A twin that has been quiet for searchAfter is looked for among the shard's other copies, and
+	// one quiet for lostAfter is sent nothing. That is sooner than a region reports the link down.
+	searchAfter = 400 * time.Millisecond
+	lostAfter   = time.Second
+)
+
+// Config is how much of the logs to keep.
+type Config struct {
+	// Retention is the replay window.
+	Retention time.Duration
+	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
+	BudgetBytes uint64
+}
+
+// Mirror is one node's end of the link. It runs on the loop.
+type Mirror struct {
+	m         machine.Machine
+	config    Config
+	region    pb.Region
+	geography directory.Geography
+	lease     lease.Holder
+	admission *admission.Control
+	// ServeFar carries out the writes that the other region forwards.
+	ServeFar func(w FarWrite, answer func(*pb.Response))
+
+	copies  int       // of shards, on this node
+	streams []*stream // by shard number
+	peers   []*peer
+	readers readers
+	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
+	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
+}
+
+// New starts a node's end of the link.
+func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
+	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control, readers: readers{m: m}}
+	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
+	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
+	m.Handle(machine.TopicMirror, mr.receive)
+	m.Handle(machine.TopicMirrorBeat, mr.receive)
+	machine.Every(m, pulsePeriod, mr.pulse)
+	return mr
+}
+
+func (mr *Mirror) find(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(mr.streams, id, func(s *stream, id uint32) int { return cmp.Compare(s.shard.ID, id) })
+}
+
+// stream returns a shard's stream, or nil if this node does not lead it.
+func (mr *Mirror) stream(id uint32) *stream {
+	if i, ok := mr.find(id); ok {
+		return mr.streams[i]
+	}
+	return nil
+}
+
+// Opened tells of a new copy of a shard on this node.
+func (mr *Mirror) Opened() { mr.copies++ }
+
+// Closed implements shard.Observer, as do Changed and Applied.
+func (mr *Mirror) Closed(*shard.Shard) { mr.copies-- }
+
+func (mr *Mirror) Changed(sh *shard.Shard) {
+	i, had := mr.find(sh.ID)
+	if had {
+		s := mr.streams[i]
+		if sh.Status().Leading && sh.Status().RaftTerm == s.raftTerm {
+			return
+		}
+		mr.streams = slices.Delete(mr.streams, i, i+1)
+		s.end()
+	}
+	if sh.Status().Leading {
+		s := newStream(mr, sh)
+		mr.streams = slices.Insert(mr.streams, i, s)
+		s.greet()
+	}
+}
+
+func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
+	if s := mr.stream(sh.ID); s != nil {
+		s.applied(appended)
+	}
+}
+
+func (mr *Mirror) pulse() {
+	standing := mr.lease.Standing()
+	var owed admission.Cost
+	for _, s := range slices.Clone(mr.streams) {
+		s.pulse(standing)
+		owed += s.owed()
+	}
+	mr.admission.Spare.Owe(owed)
+	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
+}
+
+// Linked reports whether this node leads a shard and can exchange entries with its twin.
+func (mr *Mirror) Linked(id uint32) bool {
+	s := mr.stream(id)
+	return s != nil && s.flowing()
+}
+
+// Report describes a shard, with what concerns the link if this node leads it.
+func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
+	report, a := sh.Report(), sh.Account()
+	if s := mr.stream(sh.ID); s != nil {
+		report.Linked = s.heardWithin(lostAfter)
+		report.LagSeconds = s.lag.at(mr.m.Now()).Seconds()
+		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
+		report.MissingEvents = max(s.twinEnd, a.Inbox.End) - a.Inbox.End
+		report.Settled = s.settled()
+	}
+	return report
+}

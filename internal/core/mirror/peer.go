@@ -1,0 +1,126 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// envelopeGap is what the link may add to lag under load, to save packets and commits.
+	envelopeGap   = 10 * time.Millisecond
+	envelopeBytes = 1 << 20
+	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
+	beatSlack   = 200 * time.Millisecond
+	forgetAfter = time.Minute
+)
+
+// peer is a node of the other region.
+type peer struct {
+	mirror  *Mirror
+	address machine.Peer
+	clock   farClock
+	streams []*stream // whose twins it leads
+	hellos  []*mirrorpb.Hello
+
+	data, greetings *machine.Throttle
+	sent, beaten    machine.Instant
+	used            machine.Instant
+}
+
+func (mr *Mirror) peer(address machine.Peer) *peer {
+	i := slices.IndexFunc(mr.peers, func(p *peer) bool { return p.address == address })
+	if i < 0 {
+		p := &peer{mirror: mr, address: address}
+		p.data = machine.NewThrottle(mr.m, envelopeGap, p.sendData)
+		p.greetings = machine.NewThrottle(mr.m, envelopeGap, p.sendHellos)
+		i, mr.peers = len(mr.peers), append(mr.peers, p)
+	}
+	mr.peers[i].used = mr.m.Now()
+	return mr.peers[i]
+}
+
+func (p *peer) silent() bool {
+	return !slices.ContainsFunc(p.streams, func(s *stream) bool { return s.heardWithin(searchAfter) })
+}
+
+func (p *peer) greet(h *mirrorpb.Hello) {
+	p.hellos = append(p.hellos, h)
+	p.greetings.Kick()
+}
+
+func (p *peer) sendHellos() {
+	p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Hellos: p.hellos})
+	p.hellos = nil
+}
+
+func (p *peer) sendData() {
+	envelope, size := &mirrorpb.Envelope{}, 0
+	for _, s := range p.streams {
+		beat := s.beat()
+		beat.Batches = s.ship()
+		envelope.Beats = append(envelope.Beats, beat)
+		if size += beat.SizeVT(); size > envelopeBytes {
+			p.send(machine.TopicMirror, envelope)
+			envelope, size = &mirrorpb.Envelope{}, 0
+		}
+	}
+	if len(envelope.Beats) > 0 {
+		p.send(machine.TopicMirror, envelope)
+	}
+	p.sent = p.mirror.m.Now()
+}
+
+// pulse sends a heartbeat if one is due, and reports whether the peer is worth remembering.
+func (p *peer) pulse() bool {
+	now := p.mirror.m.Now()
+	if len(p.streams) == 0 {
+		return now.Sub(p.used) < forgetAfter
+	}
+	if now.Sub(p.sent) >= pulsePeriod/2 || now.Sub(p.beaten) >= beatSlack {
+		envelope := &mirrorpb.Envelope{}
+		for _, s := range p.streams {
+			if s.heardWithin(lostAfter) {
+				envelope.Beats = append(envelope.Beats, s.beat())
+			}
+		}
+		if p.beaten = now; len(envelope.Beats) > 0 {
+			p.send(machine.TopicMirrorBeat, envelope)
+		}
+	}
+	return true
+}
+
+func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
+	m := p.mirror.m
+	now := m.Now()
+	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.atLeast(now)), p.clock.life
+	m.Send(p.address, topic, codec.Encode(e))
+}
+
+func (mr *Mirror) receive(from machine.Sender, body []byte) {
+	var e mirrorpb.Envelope
+	if err := e.UnmarshalVTUnsafe(body); err != nil {
+		mr.m.Log().Warn("dropped an envelope that does not decode", "from", from.Name, "error", err)
+		return
+	}
+	p, now := mr.peer(from.Peer), mr.m.Now()
+	p.clock.observe(from.Life, machine.Instant(e.Clock), now)
+	if e.YourLife == mr.m.Self().Life {
+		p.clock.observeRoundTrip(now.Sub(machine.Instant(e.YourClock)))
+	}
+	sent := p.clock.when(machine.Instant(e.Clock), now)
+	for _, h := range e.Hellos {
+		if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {
+			s.hearHello(p, h)
+		}
+	}
+	for _, b := range e.Beats {
+		if s := mr.stream(b.Shard); s != nil && s.peer == p {
+			s.hearBeat(b, sent)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package mirror
+
+import (
+	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+const (
+	// heldBytes is more than a sender that keeps to its window can have waiting here.
+	heldBytes = 2 * windowBytes
+	mostFresh = 1 << 14
+	// recordBytes is about what a packed record takes. It tells a bulk commit without decoding it.
+	recordBytes = 320
+)
+
+// receiver proposes the twin's batches to the inbox, without waiting for each to be applied.
+//
+// It is the receiver that paces a drain, since its clients are those who feel it. It holds batches
+// until they are admitted, and the sender's window does the rest. As many entries as the twin's
+// clients are writing go by the live lane, and only the others by spare capacity. So however slow
+// the pace, a backlog shrinks.
+type receiver struct {
+	held     []*shardpb.Batch
+	heldSize int
+	awaiting bool // a turn
+	// accepted is the last offset of the batches that are held or proposed, if any are.
+	accepted  uint64
+	proposals int
+	// fresh counts the entries that the twin was seen to write, less those that went by the live lane.
+	fresh uint64
+	seen  heartbeat
+
+	drain drain
+
+	// acknowledged is the end of the inbox as the twin was last told.
+	acknowledged uint64
+	gap          *mirrorpb.Gap
+	lag          lag
+}
+
+// drain is a backlog, from when the stream fell behind until its lag is short again.
+type drain struct {
+	largest uint64 // in entries
+	// What has been proposed so far.
+	entries int
+	cost    admission.Cost
+}
+
+// owed estimates the cost of the stream's backlog at its largest.
+func (s *stream) owed() admission.Cost {
+	d, end := &s.drain, s.shard.Account().Inbox.End
+	if !s.flowing() || s.lag.at(s.m.Now()) < searchAfter {
+		*d = drain{}
+		return 0
+	}
+	d.largest = max(d.largest, max(s.twinEnd, end)-end)
+	return admission.Cost(float64(d.largest) * float64(d.cost+1) / float64(d.entries+1))
+}
+
+// watch follows the end of the twin's log. What it wrote during a silence is backlog.
+func (s *stream) watch(h heartbeat) {
+	switch {
+	case h.sent.Sub(s.seen.sent) > searchAfter:
+		s.fresh, s.seen = 0, h
+	case h.end >= s.seen.end:
+		s.fresh, s.seen = min(s.fresh+h.end-s.seen.end, mostFresh), h
+	}
+}
+
+func (s *stream) accept(b *mirrorpb.Beat) {
+	for _, batch := range b.Batches {
+		if s.ended || s.shard.Account().Halted {
+			return
+		}
+		expected := s.shard.Account().Inbox.End + 1
+		if s.proposals+len(s.held) > 0 {
+			expected = s.accepted + 1
+		}
+		if batch.First != expected || s.heldSize > heldBytes {
+			s.gap = &mirrorpb.Gap{Attempt: b.Attempt, Expected: expected}
+			s.peer.data.Kick()
+			return
+		}
+		s.accepted = expected + uint64(len(batch.Entries)) - 1
+		s.held, s.heldSize = append(s.held, batch), s.heldSize+batch.SizeVT()
+		s.feed()
+	}
+}
+
+// feed waits for a turn to propose the first batch that is held.
+func (s *stream) feed() {
+	if s.awaiting || len(s.held) == 0 {
+		return
+	}
+	lane := s.mirror.admission.Live
+	// What is still held when a takeover comes is stranded, so with the twin gone there is no waiting.
+	if entries := uint64(len(s.held[0].Entries)); entries <= s.fresh {
+		s.fresh -= entries
+	} else if s.heardWithin(lostAfter) {
+		lane = s.mirror.admission.Spare
+	}
+	s.awaiting = true
+	lane.Await(func() {
+		if len(s.held) > 0 {
+			s.proposeHeld(lane)
+		}
+		s.awaiting = false
+		s.feed()
+	})
+}
+
+func (s *stream) proposeHeld(lane *admission.Lane) {
+	batch, size := s.held[0], s.held[0].SizeVT()
+	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
+	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
+	s.proposals++
+	s.drain.entries, s.drain.cost = s.drain.entries+len(batch.Entries), s.drain.cost+cost
+	lane.Begin(cost)
+	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
+		if s.proposals--; r.Response != nil {
+			s.dropHeld() // they would be refused too
+		}
+		lane.End(cost)
+	})
+}
+
+func (s *stream) dropHeld() { s.held, s.heldSize = nil, 0 }
+
+// proposeSpare proposes a command once the node has capacity to spare for it.
+func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {
+	lane := s.mirror.admission.Spare
+	lane.Await(func() {
+		if s.ended {
+			return
+		}
+		lane.Begin(cost)
+		s.shard.Propose(c, func(r shard.Result) {
+			lane.End(cost)
+			done(r)
+		})
+	})
+}

@@ -1,0 +1,228 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// batchBytes bounds one commit of the twin's, and so how long its clients wait behind one.
+	batchBytes = 16 << 10
+	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
+	windowBytes = 2 << 20
+	tailBytes   = 2 << 20
+	// A backlog starts with a small window, or a heal would have every stream read a whole one at once.
+	firstReachBytes = 2 * batchBytes
+	resendAfter     = 2 * time.Second
+)
+
+// sender ships the outbox. It sends ahead of acknowledgements, and goes back when the twin reports a
+// gap or goes quiet. It never skips: the twin takes only the next offset.
+type sender struct {
+	// delivered is how far the twin's inbox is known to reach, and next is the first offset not yet sent.
+	delivered, next uint64
+	attempt         uint64
+	flights         []flight
+	flying          int
+	reach           int // the window for a backlog
+	progressed      machine.Instant
+
+	// tail is the outbox's newest entries, so that a stream that keeps up never reads the store.
+	tail     [][]byte
+	tailSize int
+	fetching bool
+	fetched  []*shardpb.Batch
+	waiters  []waiter
+}
+
+type flight struct {
+	last uint64
+	size int
+}
+
+// waiter is a caller who waits for an entry to be delivered.
+type waiter struct {
+	offset   uint64
+	deadline machine.Instant
+	done     func(delivered bool)
+}
+
+func (s *stream) resetSender() {
+	waiters := s.waiters
+	s.sender = sender{delivered: s.shard.Account().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
+	for _, w := range waiters {
+		w.done(false)
+	}
+}
+
+// AwaitDelivery calls done once the other region durably has an entry, written under the given
+// term, or once it is clear that this node will not learn so by the deadline.
+func (mr *Mirror) AwaitDelivery(id uint32, term ownership.Term, offset uint64, deadline machine.Instant, done func(delivered bool)) {
+	switch s := mr.stream(id); {
+	case s == nil || s.posture.term != uint64(term):
+		done(false)
+	case offset <= s.delivered:
+		by, _ := s.shard.Account().Outbox.StrandedBy(offset)
+		done(by == 0)
+	default:
+		s.waiters = append(s.waiters, waiter{offset, deadline, done})
+	}
+}
+
+// hearInbox learns how far the twin has this outbox. Its word counts only within this term: past a
+// cut the twin takes entries too, but into its ledger.
+func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
+	a, was := s.shard.Account(), s.agreed
+	if was && term == a.Term && open && end < s.delivered && end >= a.Outbox.Trimmed {
+		return // overtaken by a later word; if the twin has really gone back, it reports a gap
+	}
+	if s.agreed = term == a.Term && open && a.Readable() && a.Outbox.Has(incarnation, end) && end >= a.Outbox.Trimmed; !s.agreed {
+		return
+	}
+	if end > s.delivered {
+		s.progressed = s.m.Now()
+	}
+	if !was {
+		s.reach = firstReachBytes
+	}
+	if s.delivered = end; !was || s.next <= end {
+		s.rewind(end + 1)
+	}
+	for len(s.flights) > 0 && s.flights[0].last <= end {
+		s.flying -= s.flights[0].size
+		s.flights = s.flights[1:]
+	}
+	s.release()
+	if s.next <= a.Outbox.End {
+		s.peer.data.Kick()
+	}
+}
+
+// release answers the waiters that are delivered or overdue.
+func (s *stream) release() {
+	waiters, now := s.waiters, s.m.Now()
+	s.waiters = nil
+	for _, w := range waiters {
+		if w.offset <= s.delivered || now >= w.deadline {
+			w.done(w.offset <= s.delivered)
+		} else {
+			s.waiters = append(s.waiters, w)
+		}
+	}
+}
+
+// hearAppetite comes before hearInbox. A twin that holds batches has lost none, and one that has run
+// out of them could take more.
+func (s *stream) hearAppetite(b *mirrorpb.Beat) {
+	if b.Holding {
+		s.progressed = s.m.Now()
+	} else if b.InboxEnd > s.delivered && s.flying >= s.reach {
+		s.reach = min(2*s.reach, windowBytes)
+	}
+}
+
+func (s *stream) hearGap(gap *mirrorpb.Gap) {
+	if a := s.shard.Account(); gap != nil && gap.Attempt == s.attempt && s.agreed && gap.Expected > a.Outbox.Trimmed && gap.Expected <= a.Outbox.End+1 {
+		s.delivered = min(s.delivered, gap.Expected-1)
+		s.rewind(gap.Expected)
+		s.peer.data.Kick()
+	}
+}
+
+func (s *stream) rewind(to uint64) {
+	s.attempt++
+	s.next, s.flights, s.flying, s.fetched, s.progressed = to, nil, 0, nil, s.m.Now()
+}
+
+func (s *stream) resend() {
+	s.release()
+	if !s.flowing() {
+		s.agreed = false // whatever is in flight may be lost; start from the twin's next word
+	} else if s.next > s.delivered+1 && s.m.Now().Sub(s.progressed) > resendAfter {
+		s.rewind(s.delivered + 1)
+		s.peer.data.Kick()
+	}
+}
+
+// keep adds newly applied entries to the tail.
+func (s *stream) keep(appended [][]byte) {
+	for _, entry := range appended {
+		s.tail = append(s.tail, entry)
+		s.tailSize += len(entry)
+		s.grown += uint64(len(entry))
+	}
+	for s.tailSize > tailBytes {
+		s.dropTail(1)
+	}
+}
+
+func (s *stream) dropTail(n int) {
+	for _, entry := range s.tail[:n] {
+		s.tailSize -= len(entry)
+	}
+	clear(s.tail[:n])
+	s.tail = s.tail[n:]
+}
+
+// ship returns the batches to send now.
+func (s *stream) ship() (batches []*shardpb.Batch) {
+	if !s.flowing() {
+		return nil
+	}
+	batches, s.fetched = s.fetched, nil
+	a := s.shard.Account()
+	for s.next <= a.Outbox.End && s.flying < windowBytes {
+		if s.behindTail() {
+			s.fetch()
+			break
+		}
+		s.dropTail(len(s.tail) - int(a.Outbox.End+1-s.next))
+		n := 0
+		for size := 0; n < len(s.tail) && size < batchBytes; n++ {
+			size += len(s.tail[n])
+		}
+		batches = append(batches, s.launch(shard.NewBatch(a, s.next, append([][]byte(nil), s.tail[:n]...))))
+		s.dropTail(n)
+	}
+	return batches
+}
+
+// launch counts a batch as in flight.
+func (s *stream) launch(b *shardpb.Batch) *shardpb.Batch {
+	if len(s.flights) == 0 {
+		s.progressed = s.m.Now()
+	}
+	s.next += uint64(len(b.Entries))
+	f := flight{last: s.next - 1, size: b.SizeVT()}
+	s.flights, s.flying = append(s.flights, f), s.flying+f.size
+	return b
+}
+
+// fetch reads the next batch of a backlog from the store.
+func (s *stream) fetch() {
+	if s.fetching || s.flying >= s.reach {
+		return
+	}
+	s.fetching = true
+	var batch *shardpb.Batch
+	attempt, first := s.attempt, s.next
+	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, batchBytes) }, func() {
+		s.fetching = false
+		if batch == nil || !s.flowing() {
+			return
+		}
+		if attempt == s.attempt && first == s.next {
+			s.fetched = append(s.fetched, s.launch(batch))
+		}
+		if s.peer.data.Kick(); s.behindTail() {
+			s.fetch()
+		}
+	})
+}
+
+func (s *stream) behindTail() bool { return s.next+uint64(len(s.tail)) <= s.shard.Account().Outbox.End }

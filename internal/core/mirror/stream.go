@@ -1,0 +1,202 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const helloPeriod = 200 * time.Millisecond
+
+// stream is one shard's end of the link, for as long as one leadership lasts.
+type stream struct {
+	mirror   *Mirror
+	m        machine.Machine
+	shard    *shard.Shard
+	raftTerm uint64
+	began    machine.Instant
+	ended    bool
+	// The shard as it was when last looked at, to notice a change.
+	posture posture
+
+	// The twin.
+	peer            *peer
+	heard, greeted  machine.Instant
+	twinRaftTerm    uint64
+	twinIncarnation uint64
+	twinEnd         uint64
+	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
+	agreed  bool
+	meeting bool
+
+	sender
+	receiver
+	upkeep
+	seeding
+}
+
+// posture is the part of an account whose change starts everything afresh.
+type posture struct {
+	term, incarnation uint64
+	phase             ownership.Phase
+	waiting           bool
+}
+
+func postureOf(a *ownership.Account) posture {
+	return posture{a.Term, a.Incarnation, a.Phase, a.Waiting}
+}
+
+func newStream(mr *Mirror, sh *shard.Shard) *stream {
+	now := mr.m.Now()
+	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
+	s.lag.counted = now.Add(-time.Duration(sh.State().LagMs) * time.Millisecond)
+	s.countSilence(mr.lease.Standing())
+	s.ticked = now
+	s.resetSender()
+	return s
+}
+
+// countSilence corrects the lag that the last leader recorded, which may be a tick old: this node, or
+// its neighbours, have watched the link meanwhile.
+func (s *stream) countSilence(standing lease.Standing) {
+	if s.peer == nil && !standing.LinkUp && standing.LinkSeen != 0 {
+		s.lag.counted = min(s.lag.counted, standing.LinkSeen)
+	}
+}
+
+func (s *stream) end() {
+	s.ended = true
+	s.attach(nil)
+	s.dropHeld()
+	s.resetSender()
+	s.closeSnapshot()
+}
+
+func (s *stream) attach(p *peer) {
+	if s.peer != nil {
+		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
+	}
+	if s.peer = p; p != nil {
+		p.streams = append(p.streams, s)
+	}
+}
+
+func (s *stream) heardWithin(d time.Duration) bool {
+	return s.peer != nil && s.m.Now().Sub(s.heard) < d
+}
+
+// flowing reports whether entries can be sent.
+func (s *stream) flowing() bool {
+	return s.agreed && s.shard.Account().Readable() && s.heardWithin(lostAfter)
+}
+
+// settled reports whether nothing is left to do about the last takeover, on either side.
+func (s *stream) settled() bool {
+	a := s.shard.Account()
+	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term
+}
+
+func (s *stream) applied(appended [][]byte) {
+	a := s.shard.Account()
+	if now := postureOf(a); now != s.posture {
+		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
+		s.posture, s.agreed, s.lag.waiting = now, false, nil
+		s.dropHeld()
+		s.resetSender()
+		s.closeSnapshot()
+		s.greet()
+	} else {
+		s.keep(appended)
+	}
+	s.lag.reach(a.Inbox.End)
+	if s.flowing() && (len(appended) > 0 || a.Inbox.End != s.acknowledged) {
+		s.peer.data.Kick()
+	}
+}
+
+func (s *stream) pulse(standing lease.Standing) {
+	if s.ended {
+		return
+	}
+	if (!s.flowing() || !s.heardWithin(searchAfter)) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+		s.greet()
+	}
+	s.countSilence(standing)
+	s.resend()
+	s.tend(standing)
+	s.reseed()
+}
+
+// greet sends the shard's account to its twin or, if that is quiet, to every copy that might now lead.
+func (s *stream) greet() {
+	s.greeted = s.m.Now()
+	hello := s.hello(false)
+	if s.heardWithin(searchAfter) {
+		s.peer.greet(hello)
+	} else if far := s.mirror.geography.Far(); far != nil && int(s.shard.ID) < len(far.Shards) {
+		for _, member := range far.Shards[s.shard.ID] {
+			s.mirror.peer(far.Members[member].Peer).greet(hello)
+		}
+	}
+}
+
+func (s *stream) hello(isReply bool) *mirrorpb.Hello {
+	return &mirrorpb.Hello{Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply}
+}
+
+func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
+	// A lower Raft term is a replaced leader's, unless it is the twin itself, back from lost disks.
+	if h.RaftTerm < s.twinRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
+		return
+	}
+	twin, a := h.Account, s.shard.Account()
+	if from != s.peer || h.RaftTerm != s.twinRaftTerm {
+		// Far writes that a dead twin has yet to answer are better retried with its successor.
+		if old := s.peer; old != nil && old != from && old.silent() {
+			s.m.Soon(func() { s.mirror.far.GiveUp(old.address) })
+		}
+		s.attach(from)
+		s.agreed = false
+	}
+	news := twin.Incarnation != s.twinIncarnation
+	s.heard, s.twinRaftTerm, s.twinIncarnation, s.twinEnd = s.m.Now(), h.RaftTerm, twin.Incarnation, twin.Outbox.End
+	if !h.IsReply || news {
+		from.greet(s.hello(true))
+	}
+	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
+		s.meeting = true
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},
+			func(shard.Result) { s.meeting = false })
+	}
+	s.hearInbox(twin.Term, twin.Readable(), twin.Inbox.Head().Incarnation, twin.Inbox.End)
+}
+
+func (s *stream) beat() *mirrorpb.Beat {
+	a := s.shard.Account()
+	b := &mirrorpb.Beat{
+		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), OutboxEnd: a.Outbox.End,
+		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
+	}
+	s.acknowledged, s.gap = a.Inbox.End, nil
+	return b
+}
+
+func (s *stream) hearBeat(b *mirrorpb.Beat, sent machine.Instant) {
+	s.heard = s.m.Now()
+	s.hearAppetite(b)
+	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
+	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
+		s.twinEnd = b.OutboxEnd
+		s.lag.hear(heartbeat{b.OutboxEnd, sent})
+		s.lag.reach(a.Inbox.End)
+		s.hearGap(b.Gap)
+		s.watch(heartbeat{b.OutboxEnd, sent})
+		s.accept(b)
+	}
+}

@@ -1,0 +1,100 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	tickPeriod = 10 * time.Second
+	// aloneAfter is how long a restarted shard listens for its twin before it may go on without it.
+	aloneAfter = time.Second
+)
+
+// upkeep is what a shard's leader proposes without being asked. One such proposal is out at a time.
+type upkeep struct {
+	tending bool
+	ticked  machine.Instant
+	grown   uint64 // bytes added to the outbox since then
+	// vouchedFor is the directory's term in which an operator said that the twin is gone for good.
+	vouchedFor uint64
+}
+
+// VouchDisks is an operator's word that this region's disks are all that is left. Where the region
+// has taken over from a ruler that was re-seeding a shard, the shard stops waiting for it.
+func (mr *Mirror) VouchDisks() {
+	standing := mr.lease.Standing()
+	for _, s := range mr.streams {
+		if standing.Deposed == mr.region.Other() && !standing.LinkUp && s.shard.Account().AwaitsSeed() {
+			s.vouchedFor = standing.Term
+		}
+	}
+}
+
+func (s *stream) tend(standing lease.Standing) {
+	if s.tending || s.ended {
+		return
+	}
+	a := s.shard.Account()
+	ruling := standing.Ripe && standing.Ruler == a.Region
+	term := ownership.TermOf(standing.Term, a.Region)
+	twinGone := !standing.LinkUp && !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter
+	if s.heardWithin(aloneAfter) {
+		s.vouchedFor = 0
+	}
+	// With the twin gone, an operator's word or the region's own takeover stands in for the twin's.
+	// Only the operator's will do for a shard that has nothing.
+	alone := twinGone && (standing.Vouched || ruling && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	switch {
+	case a.Phase == ownership.Phase_PHASE_UNDOING:
+		s.undo()
+	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
+	case ruling && uint64(term) > a.Term && (a.Readable() || alone && a.MayTakeOver()):
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
+	case ruling && uint64(term) > a.Term && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
+		takeover := &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason, VouchedIncarnation: s.m.Random() | 1}
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
+	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
+		s.tick(standing)
+	}
+}
+
+func (s *stream) propose(c *shardpb.Command) {
+	s.tending = true
+	s.shard.Propose(c, func(shard.Result) { s.tending = false })
+}
+
+// undo proposes one step after another. It yields to the clients of any shards here that are not deposed.
+func (s *stream) undo() {
+	s.tending = true
+	s.proposeSpare(shard.UndoStepEntries, &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}}, func(r shard.Result) {
+		if s.tending = false; r.Response == nil {
+			s.tend(s.mirror.lease.Standing())
+		}
+	})
+}
+
+func (s *stream) tick(standing lease.Standing) {
+	now, a := s.m.Now(), s.shard.Account()
+	tick := &shardpb.Tick{
+		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
+		Delivered: s.delivered,
+	}
+	s.ticked = now
+	if lag := s.lag.at(now); lag > lostAfter {
+		tick.LagMs = uint64(lag.Milliseconds())
+	}
+	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
+	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
+		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(s.mirror.copies, 1))
+	}
+	if s.grown = 0; s.shard.Retains() || tick.LagMs != s.shard.State().LagMs {
+		s.propose(s.shard.Tick(tick, s.mirror.copies))
+	}
+}

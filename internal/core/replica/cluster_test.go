@@ -1,0 +1,370 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+)
+
+var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
+
+// cluster is simulated nodes whose groups each replicate a list of strings. It checks, as they run,
+// that copies agree and that none shows less than it must.
+type cluster struct {
+	*sim.World
+	t          *testing.T
+	nodes      []*node
+	placements [][]string // by group
+	withheld   bool       // from nodes that start
+	blocked    map[[2]string]bool
+
+	history      [][]string // by group: what any copy has applied at each place
+	acknowledged []int      // by group: how much of that a leader has answered for
+	mayForget    bool       // then the history is whatever the last leader holds
+	written      int
+	messages     map[machine.Topic]int
+}
+
+type node struct {
+	name  string
+	disk  *vfs.MemFS
+	m     *sim.Machine
+	host  *Host // nil while it is down
+	lists map[GroupID]*list
+	owed  []int // by group: what had been applied anywhere when it started
+	// syncTime is added to all its work off the loop.
+	syncTime time.Duration
+}
+
+func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
+	c := &cluster{
+		World: sim.NewWorld(seed), t: t, blocked: map[[2]string]bool{}, messages: map[machine.Topic]int{},
+		history: make([][]string, groups), acknowledged: make([]int, groups),
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return c.blocked[[2]string{from.Address, to.Address}] }
+	if *showLogs {
+		c.Logs = slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})
+	}
+	for i := range nodes {
+		c.nodes = append(c.nodes, &node{name: string(rune('a' + i)), disk: vfs.NewCrashableMem()})
+	}
+	for id := range groups {
+		c.placements = append(c.placements, nil)
+		for i := range min(3, nodes) {
+			c.placements[id] = append(c.placements[id], c.nodes[(id+i)%nodes].name)
+		}
+	}
+	t.Cleanup(func() { c.kill(c.nodes...) })
+	return c
+}
+
+// running returns a cluster that has settled and holds a few writes.
+func running(t *testing.T, nodes, groups int) *cluster {
+	c := newCluster(t, 1, nodes, groups)
+	c.start(c.nodes...)
+	c.settle()
+	c.write(5)
+	return c
+}
+
+func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
+
+func (c *cluster) config(n *node) Config {
+	return Config{
+		FS: n.disk, Dir: "/data", Cluster: "test", MemoryBytes: 32 << 10,
+		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
+		NewStateMachine: func(g *Group) StateMachine {
+			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
+			return n.lists[g.ID()]
+		},
+	}
+}
+
+func (c *cluster) start(nodes ...*node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		n.m = c.Start(n.name, machine.Peer{Site: machine.East, Address: n.name}, c.Rand.Float64()/50-0.01)
+		n.lists, n.owed = map[GroupID]*list{}, nil
+		for _, h := range c.history {
+			n.owed = append(n.owed, len(h))
+		}
+		var err error
+		if n.host, err = Open(observed{n.m, c, n}, c.config(n)); err != nil {
+			c.t.Fatal(err)
+		}
+		for id := range c.placements {
+			if !c.withheld {
+				c.tell(n, GroupID(id))
+			}
+		}
+	}
+}
+
+// observed counts a node's messages and slows its disk.
+type observed struct {
+	*sim.Machine
+	cluster *cluster
+	node    *node
+}
+
+func (m observed) Send(to machine.Peer, topic machine.Topic, body []byte) {
+	m.cluster.messages[topic]++
+	m.Machine.Send(to, topic, body)
+}
+
+func (m observed) Go(work, done func()) {
+	m.After(m.node.syncTime, func() { m.Machine.Go(work, done) })
+}
+
+func (c *cluster) tell(n *node, id GroupID) {
+	host := n.host
+	n.m.After(c.Between(0, 50*time.Millisecond), func() { host.Place(id, c.placements[id]) })
+}
+
+func (c *cluster) place(id GroupID, nodes ...string) {
+	c.placements[id] = nodes
+	for _, n := range c.nodes {
+		if n.host != nil {
+			c.tell(n, id)
+		}
+	}
+}
+
+// kill cuts the power: what was not synced is lost.
+func (c *cluster) kill(nodes ...*node) {
+	for _, n := range nodes {
+		if n.host == nil {
+			continue
+		}
+		if n.m.Failure != nil {
+			c.t.Errorf("%s failed: %v", n.name, n.m.Failure)
+		}
+		n.m.Kill()
+		left := n.copyOfDisk()
+		if err := n.host.Close(); err != nil {
+			c.t.Errorf("closing %s: %v", n.name, err)
+		}
+		n.host, n.disk, n.lists = nil, left, nil
+	}
+}
+
+func (n *node) copyOfDisk() *vfs.MemFS {
+	return n.disk.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func (c *cluster) wipe(nodes ...*node) {
+	c.kill(nodes...)
+	for _, n := range nodes {
+		n.disk = vfs.NewCrashableMem()
+	}
+}
+
+func (c *cluster) cut(a, b *node) {
+	c.blocked[[2]string{a.name, b.name}], c.blocked[[2]string{b.name, a.name}] = true, true
+}
+
+func (c *cluster) isolate(n *node) {
+	for _, other := range c.nodes {
+		c.cut(n, other)
+	}
+}
+
+func (c *cluster) heal() { clear(c.blocked) }
+
+// leader returns the copy that leads in the highest term.
+func (c *cluster) leader(id GroupID) (leader *list) {
+	for _, n := range c.nodes {
+		if l := n.lists[id]; l != nil && l.status.Leading && (leader == nil || l.status.RaftTerm > leader.status.RaftTerm) {
+			leader = l
+		}
+	}
+	return leader
+}
+
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	c.t.Helper()
+	for end := c.Now() + limit; !done(); c.Run(time.Millisecond) {
+		if c.Now() > end || c.t.Failed() {
+			c.t.Fatalf("at %v, still waiting for %s\n%s", c.Now(), what, c)
+		}
+	}
+}
+
+// write has n more values acknowledged in every group.
+func (c *cluster) write(n int) {
+	c.t.Helper()
+	for id := range c.placements {
+		for range n {
+			want := len(c.history[id]) + 1
+			c.await("a leader", 5*time.Second, func() bool { l := c.leader(GroupID(id)); return l != nil && l.propose() == nil })
+			c.await("a write", 5*time.Second, func() bool { return c.acknowledged[id] >= want })
+		}
+	}
+}
+
+// settle waits until every group is where it is placed, and nowhere else, and checks what is stored.
+func (c *cluster) settle() {
+	c.t.Helper()
+	c.await("the groups to settle", 30*time.Second, func() bool {
+		for id, placement := range c.placements {
+			leader := c.leader(GroupID(id))
+			if leader == nil || leader.node.name != placement[0] || !leader.group.settled() {
+				return false
+			}
+			if c.mayForget {
+				c.history[id], _ = leader.read()
+				c.acknowledged[id] = len(c.history[id])
+			}
+			for _, n := range c.nodes {
+				l := n.lists[GroupID(id)]
+				if n.host != nil && (!n.host.Ready() || (l != nil) != slices.Contains(placement, n.name)) {
+					return false
+				}
+				if l != nil && (l.length != len(c.history[id]) || l.status.Leader != placement[0]) {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	for _, n := range c.nodes {
+		for id, l := range n.lists {
+			if got, err := l.read(); err != nil || !slices.Equal(got, c.history[id]) {
+				c.t.Fatalf("%s stores %d values of group %d, want %d: %v", n.name, len(got), id, len(c.history[id]), err)
+			}
+		}
+	}
+}
+
+// forget accepts the loss of all but the first n values of a group.
+func (c *cluster) forget(id GroupID, n int) {
+	c.history[id], c.acknowledged[id] = c.history[id][:n], n
+}
+
+func (c *cluster) String() string {
+	var b strings.Builder
+	for id, placement := range c.placements {
+		fmt.Fprintf(&b, "group %d on %v has %d values\n", id, placement, len(c.history[id]))
+		for _, n := range c.nodes {
+			if l := n.lists[GroupID(id)]; l != nil {
+				g := l.group
+				fmt.Fprintf(&b, "  %s: %d values, %+v, log %d..%v, applied %v, compared %v, floor %v, doubt %v, era %d\n",
+					n.name, l.length, l.status, g.log.head.BaseIndex, g.log.last(), g.applied, g.compared, g.floor, g.doubt, g.era())
+			}
+		}
+	}
+	return b.String()
+}
+
+// list is the state machine. A Restart is a value like any other.
+type list struct {
+	cluster  *cluster
+	node     *node
+	group    *Group
+	status   Status
+	length   int
+	fresh    []string
+	proposed map[string]bool
+}
+
+func (l *list) propose() error {
+	c := l.cluster
+	c.written++
+	value := fmt.Sprintf("%d%s", c.written, strings.Repeat(".", c.Rand.IntN(200)))
+	err := l.group.Propose([]byte(value))
+	l.proposed[value] = err == nil
+	return err
+}
+
+// barrier checks that a quorum read shows all that was acknowledged before it began.
+func (l *list) barrier() {
+	want := l.cluster.acknowledged[l.group.ID()]
+	l.group.Barrier(func(err error) {
+		if err == nil && l.length < want && !l.cluster.mayForget {
+			l.cluster.t.Errorf("%s passed a barrier with %d values of %d", l.node.name, l.length, want)
+		}
+	})
+}
+
+func (l *list) read() (values []string, err error) {
+	id := l.group.ID()
+	it, err := l.group.Store().NewIter(&pebble.IterOptions{LowerBound: id.Prefix(), UpperBound: id.prefixEnd()})
+	if err != nil {
+		return nil, err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		values = append(values, string(it.Value()))
+	}
+	return values, it.Close()
+}
+
+func (l *list) Load() error {
+	values, err := l.read()
+	l.length, l.fresh = len(values), nil
+	return err
+}
+
+func (l *list) Apply(b *pebble.Batch, entries []Entry) (err error) {
+	for _, e := range entries {
+		value := string(e.Data)
+		if e.Restart != nil {
+			value = fmt.Sprintf("restart whole=%v %x", e.Restart.Whole, e.Restart.Nonce)
+		}
+		if e.Branch != 0 {
+			value = fmt.Sprintf("branch %x", e.Branch)
+		}
+		key := binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(l.length+len(l.fresh)))
+		err = errors.Join(err, b.Set(key, []byte(value), nil))
+		l.fresh = append(l.fresh, value)
+	}
+	return err
+}
+
+func (l *list) Applied() {
+	c, id := l.cluster, l.group.ID()
+	for _, value := range l.fresh {
+		if l.length == len(c.history[id]) {
+			c.history[id] = append(c.history[id], value)
+		} else if !c.mayForget && (l.length > len(c.history[id]) || c.history[id][l.length] != value) {
+			c.t.Fatalf("at %v, %s applied %.20q at place %d of group %d, against the others\n%s", c.Now(), l.node.name, value, l.length, id, c)
+		}
+		l.length++
+		if l.proposed[value] {
+			c.acknowledged[id] = max(c.acknowledged[id], l.length)
+		}
+	}
+	l.fresh = nil
+}
+
+func (l *list) Changed(s Status) {
+	l.status = s
+	if owed := l.node.owed[l.group.ID()]; s.Ready && l.length < owed && !l.cluster.mayForget {
+		l.cluster.t.Errorf("at %v, %s is ready with %d values of %d\n%s", l.cluster.Now(), l.node.name, l.length, owed, l.cluster)
+	}
+}
+
+func (l *list) Close() { delete(l.node.lists, l.group.ID()) }
+
+// restarts lists whether each of a group's Restarts was whole.
+func (c *cluster) restarts(id GroupID) (whole []bool) {
+	for _, value := range c.history[id] {
+		if strings.HasPrefix(value, "restart") {
+			whole = append(whole, strings.Contains(value, "true"))
+		}
+	}
+	return whole
+}

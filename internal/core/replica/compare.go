@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// comparison is how far a copy has come in proving that its disk can be trusted.
+type comparison struct {
+	nonce    uint64
+	reports  map[string]*replicapb.Report // the latest from each node
+	nextPoll ticks
+
+	compared bool
+	outsider bool     // it is suspect and no voter, so it waits to be sent whole
+	vouched  bool     // another copy has gone on with it, on an operator's word
+	floor    position // the best log that any voter reported
+	doubt    doubt    // its own
+	sound    bool
+
+	owed doubt // its own, and all that other copies have told it of
+}
+
+// doubt says that the group may have forgotten entries. It lasts until a Restart of at least its term
+// is applied. The zero value is no doubt.
+type doubt struct {
+	term  uint64
+	whole bool
+}
+
+// suspect takes the copy out of Raft until it has compared logs.
+func (g *Group) suspect() {
+	g.stopRaft()
+	g.comparison = comparison{nonce: g.host.m.Random() | 1, reports: map[string]*replicapb.Report{}}
+	g.seededIn = 0
+	g.countUnready(true)
+	g.wake()
+}
+
+// compare ends the copy's suspicion if it has heard enough. It runs again while the copy is below
+// its floor with no leader, because the log that set the floor may itself have been lost since.
+func (g *Group) compare() {
+	if g.installing || g.compared && (g.leader != nil || !g.log.last().before(g.floor)) {
+		return
+	}
+	p := g.picture()
+	if len(p.voters) == 0 && g.found() {
+		p = g.picture()
+	}
+	present, enough := g.quorumOf(p.voters)
+	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
+		g.erase("the group has restarted since this disk was part of it")
+		return
+	}
+	voter := slices.Contains(p.voters, g.host.name)
+	if !g.compared {
+		g.outsider = len(p.voters) > 0 && !voter
+		g.publish()
+	}
+	if !voter || !enough {
+		return
+	}
+	if len(present) < len(p.voters) && !g.vouched {
+		g.beginEra(present)
+	}
+	g.conclude(p, without(present, g.host.name))
+}
+
+// quorumOf returns those of the nodes that have answered, this one included, and whether they are
+// enough: all of them, or on an operator's word a majority, if the rest are down.
+func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
+	enough = true
+	for _, node := range nodes {
+		if node == g.host.name || g.answer(node) != nil {
+			present = append(present, node)
+		} else if g.host.Up(node) || !g.vouched && g.host.now >= g.host.vouchedUntil {
+			enough = false
+		}
+	}
+	return present, enough && 2*len(present) > len(nodes)
+}
+
+// conclude takes on every promise that this copy might have made. A vote went to a candidate, which
+// still has that term. An acknowledged entry came from a leader, and if it was committed then some
+// other voter has it. So the highest term and the best log of all the others cover them all.
+func (g *Group) conclude(p picture, others []string) {
+	term, floor, sound := g.term(), g.log.last(), 0
+	for _, node := range others {
+		r := g.answer(node)
+		term = max(term, r.Term)
+		if last := lastOf(r); floor.before(last) && holdsMark(r, p.mark) {
+			floor = last
+		}
+		if r.Sound {
+			sound++
+		}
+	}
+	g.floor = floor
+	doubtful := g.doubt.term == 0 && (sound < len(p.voters)-1 || sound == 0)
+	if g.compared && !doubtful {
+		return
+	}
+	if doubtful {
+		term++ // ends any leadership that could go on without a Restart
+		g.doubt = doubt{term: term, whole: sound == 0}
+		g.owe(g.doubt)
+	}
+	g.logger().Debug("compared logs", "term", term, "floor", floor.index, "last", g.log.last().index, "doubt", doubtful)
+	g.stopRaft()
+	g.compared = true
+	g.log.adoptTerm(term)
+	g.startRaft()
+	for _, node := range others {
+		g.sendReport(g.host.want(node), false)
+	}
+}
+
+// found creates the group, if every node of its placement has an empty copy and the same placement,
+// and this is the first of them. Its first entry is the roster; the others get it as they would any.
+func (g *Group) found() bool {
+	present, enough := g.quorumOf(g.placement)
+	if !enough || present[0] != g.host.name || g.log.last().index != 0 {
+		return false
+	}
+	for _, node := range present[1:] {
+		if r := g.answer(node); r.LastIndex != 0 || !slices.Equal(r.Placement, g.placement) {
+			return false
+		}
+	}
+	g.logger().Debug("founding the group", "voters", g.placement)
+	g.stopRaft() // it may have compared logs with a founder that was then wiped
+	g.compared = false
+	g.log.adoptTerm(1)
+	g.log.append([]*raftpb.Entry{foundingEntry(g.placement)})
+	g.log.head.Commit = foundingIndex
+	g.log.saveHead()
+	return true
+}
+
+// owe remembers a doubt, so that this copy commits a Restart if it comes to lead. Every Raft message
+// carries its sender's doubt, so a leader learns of it with the votes that elect it.
+func (g *Group) owe(d doubt) {
+	if d.term > g.applied.RestartTerm {
+		g.owed = doubt{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole}
+	}
+}
+
+func (g *Group) checkSound() {
+	if g.doubt.term <= g.applied.RestartTerm {
+		g.doubt = doubt{}
+	}
+	if g.owed.term <= g.applied.RestartTerm {
+		g.owed = doubt{}
+	}
+	if g.doubt.term == 0 && !(position{g.applied.Term, g.applied.Index}).before(g.floor) {
+		g.sound = true
+	}
+}

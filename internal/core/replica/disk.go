@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// storedCopy is what the disk holds of one group.
+type storedCopy struct {
+	log     *raftLog
+	applied *replicapb.Applied
+}
+
+func (h *Host) emptyCopy(id GroupID) storedCopy {
+	return storedCopy{log: newRaftLog(id, h.logs), applied: &replicapb.Applied{}}
+}
+
+// openDisk opens the store and the log, and returns the copies in order of ID.
+func (h *Host) openDisk() ([]storedCopy, error) {
+	f := h.folder
+	if err := f.fs.RemoveAll(f.path(incomingFolder)); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{storeFolder, logFolder, incomingFolder} {
+		if err := durable.MakeFolder(f.fs, f.path(name)); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if h.store, err = openStore(h.m, f, h.config.MemoryBytes); err != nil {
+		return nil, err
+	}
+	states, err := h.store.appliedStates()
+	if err != nil {
+		return nil, errors.Join(err, h.store.db.Close())
+	}
+	var logs map[GroupID]*raftLog
+	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Log()); err != nil {
+		return nil, errors.Join(err, h.store.db.Close())
+	}
+
+	for id := range states {
+		if logs[id] == nil {
+			logs[id] = newRaftLog(id, h.logs)
+		}
+	}
+	var copies []storedCopy
+	for _, id := range slices.Sorted(maps.Keys(logs)) {
+		c := storedCopy{log: logs[id], applied: states[id]}
+		if c.applied == nil {
+			c.applied = &replicapb.Applied{}
+		}
+		c.log.alignWith(c.applied)
+		copies = append(copies, c)
+	}
+	return copies, nil
+}
+
+func (h *Host) closeDisk() error {
+	return errors.Join(h.logs.close(), h.store.db.Close())
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// Group is this node's copy of one Raft group. Its methods run on the loop unless they say otherwise.
+type Group struct {
+	host      *Host
+	id        GroupID
+	state     StateMachine
+	log       *raftLog
+	applied   *replicapb.Applied // replaced, never changed
+	placement []string           // nil until the host is told
+	status    Status
+
+	// node is nil while the copy is suspect, installing a snapshot, or being erased.
+	node   *raft.RawNode
+	leader *peer       // whom it follows, if anyone
+	lead   *leadership // if it leads
+	wrote  uint64      // the sync that covers its last write
+	acked  position    // the last acknowledgement given: the leader's term, and an index
+
+	rosterSync uint64 // the sync that records that the roster is committed
+
+	comparison
+	campaignAt ticks
+	campaigns  int    // terms gone by without a leader
+	invitedTo  uint64 // the term that a leader last handed over to it
+
+	incoming   *incoming
+	seededIn   uint64 // the term whose leader sent this copy whole
+	installing bool
+	erasing    bool
+
+	touched bool
+	awake   bool
+	unready bool // as counted by the host
+}
+
+// ID returns the group's ID. Safe from any goroutine.
+func (g *Group) ID() GroupID { return g.id }
+
+// Status returns the copy's standing, as last told to its state machine.
+func (g *Group) Status() Status { return g.status }
+
+// AppliedIndex returns the index of the last entry whose effect is in the store.
+func (g *Group) AppliedIndex() uint64 { return g.applied.GetIndex() }
+
+// Store returns the store that all copies share. Safe from any goroutine.
+func (g *Group) Store() *pebble.DB { return g.host.store.db }
+
+// Pressure is the host's. Safe from any goroutine.
+func (g *Group) Pressure() Pressure { return g.host.Pressure() }
+
+func (h *Host) openGroup(c storedCopy) *Group {
+	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
+	g.suspect()
+	h.add(g)
+	g.state = h.config.NewStateMachine(g)
+	if g.survives(g.log.loadUnapplied(g.applied.Index), "reading the log") && g.survives(g.state.Load(), "loading") {
+		g.meetPeers()
+	}
+	return g
+}
+
+// receive takes a Raft message from a peer.
+func (g *Group) receive(from *peer, e envelope) {
+	if e.era > g.era() {
+		g.poll(from)
+	}
+	if g.node == nil || e.era != g.era() {
+		return
+	}
+	m := e.message
+	m.From, m.To = &from.id, new(raftID(g.host.name))
+	g.owe(e.doubt)
+	if g.lead != nil && !g.hearFollower(from, e) {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if from == g.leader && m.GetTerm() > g.term() {
+			g.forgetLeader() // it would not be asking if it still led
+		}
+		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.log.last().before(g.floor) {
+			return
+		}
+		g.invitedTo = m.GetTerm() + 1
+	case raftpb.MsgApp:
+		if g.contradictsCommitted(m) {
+			g.erase("its leader has another history")
+			return
+		}
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.log.backlogOver(g.applied.Index, backlogBytes)) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		g.acked = position{} // the leader may have missed it
+		if m.GetCommit() > g.log.last().index {
+			m.Commit = nil // meant for a copy that has been erased since
+		}
+	}
+	g.step(m)
+}
+
+// tend runs once a tick while the group is awake, and reports whether it should stay so.
+func (g *Group) tend() bool {
+	if g.erasing || !g.survives(g.log.damage, "reading the log") {
+		return false
+	}
+	g.tendIncoming()
+	switch {
+	case g.lead != nil:
+		return g.tendLeadership()
+	case g.unplaced() && g.log.last().index == 0:
+		g.erase("it is placed elsewhere")
+		return false
+	case g.leader != nil && !g.leader.up():
+		g.forgetLeader()
+	}
+	if g.leader == nil || g.unplaced() {
+		g.pollAll()
+		g.maybeCampaign()
+		return true
+	}
+	return g.incoming != nil
+}
+
+// publish tells the state machine and the host of any change in the copy's standing.
+func (g *Group) publish() {
+	s := Status{Ready: g.sound && !g.installing && !g.erasing, RaftTerm: g.term()}
+	if g.leader != nil {
+		s.Leader = g.leader.name
+	} else if g.lead != nil {
+		s.Leader = g.host.name
+		s.Leading = s.Ready && g.applied.Term == g.term() && g.owed.term == 0
+	}
+	g.countUnready(!s.Ready && !g.outsider && !g.unplaced())
+	if s != g.status {
+		g.status = s
+		g.wake()
+		g.state.Changed(s)
+	}
+}
+
+func (g *Group) countUnready(unready bool) {
+	switch {
+	case unready && !g.unready:
+		g.host.unready.Add(1)
+	case !unready && g.unready:
+		g.host.unready.Add(-1)
+	}
+	g.unready = unready
+}
+
+// wake has the group tended at the next tick.
+func (g *Group) wake() {
+	if !g.awake {
+		g.awake = true
+		g.host.awake = append(g.host.awake, g)
+	}
+}
+
+func (g *Group) term() uint64              { return g.log.head.Term }
+func (g *Group) era() uint64               { return g.log.head.Era.GetNumber() }
+func (g *Group) roster() *replicapb.Roster { return g.applied.Roster }
+func (g *Group) logger() *slog.Logger      { return g.host.m.Log().With("group", g.id) }

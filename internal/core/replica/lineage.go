@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// Once a group has forgotten entries, a disk from before may come back with them: a rival history,
+// under terms and indexes that have been used again. Raft cannot tell the two apart, but we can,
+// because the group went on with a Restart that the rival lacks. So a copy's lineage is the marks of
+// its last few Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
+// costs a snapshot and loses nothing: all that it had acknowledged came before that Restart.
+
+const lineageLength = 8
+
+// restartMark is a Restart in the log.
+type restartMark struct {
+	index uint64
+	mark  uint32
+}
+
+func (r *Restart) mark() uint32 { return uint32(r.Nonce) }
+
+func extendLineage(lineage []uint32, r *Restart) []uint32 {
+	return append(slices.Clone(lineage[max(0, len(lineage)+1-lineageLength):]), r.mark())
+}
+
+// lineage returns the marks that the copy knows to be committed, and those after them in its log.
+func (g *Group) lineage() (committed, pending []uint32) {
+	committed = slices.Clip(g.applied.Lineage)
+	for _, r := range g.log.restarts {
+		if r.index <= g.log.head.Commit {
+			committed = append(committed, r.mark)
+		} else {
+			pending = append(pending, r.mark)
+		}
+	}
+	return committed, pending
+}
+
+func lastMark(lineage []uint32) uint32 {
+	if len(lineage) == 0 {
+		return 0
+	}
+	return lineage[len(lineage)-1]
+}
+
+func holdsMark(r *replicapb.Report, mark uint32) bool {
+	return mark == 0 || slices.Contains(r.Lineage, mark) || slices.Contains(r.PendingLineage, mark)
+}
+
+func (g *Group) holdsMark(mark uint32) bool {
+	committed, pending := g.lineage()
+	return mark == 0 || slices.Contains(committed, mark) || slices.Contains(pending, mark)
+}
+
+// mainLine returns the copy whose lineage takes in most of the others'. One that has been running
+// counts for more than any number of disks that have just turned up.
+func mainLine(copies []*replicapb.Report) (main *replicapb.Report) {
+	most := 0
+	for _, candidate := range copies {
+		support := 0
+		for _, r := range copies {
+			switch mark := lastMark(r.Lineage); {
+			case mark != 0 && !slices.Contains(candidate.Lineage, mark):
+			case r.Suspect:
+				support++
+			default:
+				support += len(copies)
+			}
+		}
+		if support > most || support == most && lastMark(candidate.Lineage) > lastMark(main.Lineage) {
+			main, most = candidate, support
+		}
+	}
+	return main
+}
+
+// contradictsCommitted reports whether an append would replace an entry that this copy holds as
+// committed. No leader of its own lineage sends one.
+func (g *Group) contradictsCommitted(m *raftpb.Message) bool {
+	differs := func(index, term uint64) bool {
+		held, err := g.log.Term(index)
+		return index <= g.log.head.Commit && err == nil && held != term
+	}
+	return m.GetTerm() >= g.term() && (differs(m.GetIndex(), m.GetLogTerm()) ||
+		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) }))
+}

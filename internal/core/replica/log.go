@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// position names an entry.
+type position struct{ term, index uint64 }
+
+// before is Raft's order of logs, by their last entries.
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+// raftLog is one copy's log. What is written to it can be read at once, and is durable after the
+// host's next sync.
+type raftLog struct {
+	id    GroupID
+	store *logStore
+	head  *replicapb.Head
+
+	slots    []slot              // one for each entry after the base
+	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
+	rosters  []*replicapb.Roster // in entries that are not applied
+	restarts []restartMark       // likewise
+	damage   error               // met while reading
+}
+
+type slot struct {
+	term uint64
+	at   location
+}
+
+func newRaftLog(id GroupID, store *logStore) *raftLog {
+	return &raftLog{id: id, store: store, head: &replicapb.Head{}}
+}
+
+func (l *raftLog) last() position {
+	if len(l.slots) == 0 {
+		return position{l.head.BaseTerm, l.head.BaseIndex}
+	}
+	return position{l.slots[len(l.slots)-1].term, l.head.BaseIndex + uint64(len(l.slots))}
+}
+
+func (l *raftLog) slot(index uint64) slot { return l.slots[index-l.head.BaseIndex-1] }
+
+func (l *raftLog) holds(p position) bool {
+	term, err := l.Term(p.index)
+	return err == nil && term == p.term
+}
+
+// append writes entries, in place of any that it holds from their first index on.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	l.cut(entries[0].GetIndex())
+	for _, e := range entries {
+		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e)})
+	}
+	l.remember(entries)
+}
+
+func (l *raftLog) remember(entries []*raftpb.Entry) {
+	l.recent = append(l.recent, entries...)
+	for _, e := range entries {
+		if r := rosterIn(e); r != nil {
+			l.rosters = append(l.rosters, r)
+		} else if r := restartIn(e); r != nil {
+			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
+		}
+	}
+}
+
+// cut forgets the entries from index on.
+func (l *raftLog) cut(index uint64) {
+	if index > l.last().index {
+		return
+	}
+	keep := index - l.head.BaseIndex - 1
+	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
+	l.slots = l.slots[:keep]
+	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index >= index })
+}
+
+// release lets go of the memory of the entries up to applied that can be read back.
+func (l *raftLog) release(applied uint64) {
+	for i := l.firstRecent(); i <= applied && l.store.readable(l.slot(i).at); i++ {
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
+	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
+}
+
+// backlogOver reports whether the committed entries after applied hold more than so many bytes.
+func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
+	for i, first := applied+1, l.firstRecent(); i <= min(l.head.Commit, l.last().index) && bytes >= 0; i++ {
+		bytes -= len(l.recent[i-first].GetData())
+	}
+	return bytes < 0
+}
+
+func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
+
+// restartAt drops every entry, and has the log go on after base.
+func (l *raftLog) restartAt(base position) {
+	l.store.writeMark(recordClear, l.id)
+	l.cut(l.head.BaseIndex + 1)
+	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.index, base.term, base.index
+	l.saveHead()
+}
+
+// alignWith makes a log that was just opened fit the state. Either may be ahead: the store flushes
+// in its own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
+func (l *raftLog) alignWith(applied *replicapb.Applied) {
+	at := position{applied.Term, applied.Index}
+	l.adoptTerm(max(at.term, l.last().term))
+	if !l.holds(at) {
+		l.restartAt(at)
+	}
+	l.head.Commit = min(max(l.head.Commit, at.index, foundingIndex), l.last().index)
+}
+
+// adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it
+// gives no vote in it.
+func (l *raftLog) adoptTerm(term uint64) {
+	if term > l.head.Term || term == l.head.Term && l.head.Vote == raft.None {
+		l.head.Term, l.head.Vote = term, nobody
+	}
+}
+
+func (l *raftLog) saveHead() { l.store.writeHead(l) }
+
+// erase removes the log from the disk.
+func (l *raftLog) erase() {
+	l.restartAt(position{})
+	l.store.writeMark(recordErase, l.id)
+}
+
+// Entries implements raft.Storage, as do the methods below.
+func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.head.BaseIndex {
+		return nil, raft.ErrCompacted
+	}
+	firstRecent := l.firstRecent()
+	var entries []*raftpb.Entry
+	for i, size := lo, uint64(0); i < hi; i++ {
+		if size += uint64(l.slot(i).at.size); size > maxSize && i > lo {
+			break
+		}
+		if i >= firstRecent {
+			entries = append(entries, l.recent[i-firstRecent])
+			continue
+		}
+		e, err := l.store.readEntry(l.slot(i).at)
+		if err != nil {
+			l.damage = err
+			return nil, raft.ErrCompacted // the one error that Raft survives
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.head.BaseIndex:
+		return 0, raft.ErrCompacted
+	case index == l.head.BaseIndex:
+		return l.head.BaseTerm, nil
+	case index > l.last().index:
+		return 0, raft.ErrUnavailable
+	}
+	return l.slot(index).term, nil
+}
+
+func (l *raftLog) FirstIndex() (uint64, error) { return l.head.BaseIndex + 1, nil }
+func (l *raftLog) LastIndex() (uint64, error)  { return l.last().index, nil }
+
+// Snapshot never has one: snapshots are streamed beside Raft, not through it.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// loadUnapplied reads back the entries after applied, so that applying never waits for the disk.
+func (l *raftLog) loadUnapplied(applied uint64) error {
+	entries, _ := l.Entries(applied+1, l.last().index+1, 1<<63)
+	l.remember(entries)
+	return l.damage
+}

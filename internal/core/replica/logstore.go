@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/replica/durable"
+)
+
+// logStore is the one append-only file, in segments, that all groups' logs are written to. It is the
+// only thing that a write waits for: the store keeps no log of its own, and after a crash the state
+// machines apply again whatever it had not flushed.
+//
+// A segment is a run of records:
+//
+//	checksum (8) | length (4) | kind, group, fields...
+//
+// The checksum is seeded with the segment's number. So a retired segment's file can be written over
+// under a new number, which spares each sync the file system's own journal, and what is left of its
+// old records reads as the end. A process never appends to a segment that an earlier one began.
+type logStore struct {
+	fs           vfs.FS
+	dir          string
+	segmentBytes uint32
+
+	segments []*segment // oldest first, numbered without gaps
+	waiting  []write    // for the next sync
+	retired  []*segment // to become spares after the next sync
+	written  location   // every record before it can be read from its file
+	fresh    int        // bytes appended since segments were last retired
+
+	spares []*segment // oldest first; only a sync touches them
+}
+
+// Kinds of record.
+const (
+	recordStart = 1 // opens a segment; it holds the length of the one before
+	recordEntry = 2 // replaces any entries from its index on, unless it is the one already there
+	recordHead  = 3 // also drops the entries up to its base
+	recordClear = 4 // drops all the group's entries
+	recordErase = 5 // drops the group
+)
+
+const (
+	recordHeader  = 12
+	spareSegments = 3
+	growthBytes   = 256 << 10
+)
+
+type segment struct {
+	number uint32
+	size   uint32
+	// Only a sync sets these.
+	file   vfs.File
+	length int64
+}
+
+// location is where a record is.
+type location struct{ segment, offset, size uint32 }
+
+type write struct {
+	segment *segment
+	offset  uint32
+	data    []byte
+}
+
+func (s *logStore) path(number uint32) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d.log", number))
+}
+
+func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry) location {
+	return s.record(recordEntry, id, func(b []byte) []byte { return appendEntry(appendNumbers(b, e.GetIndex()), e) })
+}
+
+func (s *logStore) writeHead(l *raftLog) {
+	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, codec.Encode(l.head)...) })
+}
+
+func (s *logStore) writeMark(kind uint64, id GroupID) {
+	s.record(kind, id, func(b []byte) []byte { return b })
+}
+
+func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) location {
+	last := s.segments[len(s.segments)-1]
+	if last.size >= s.segmentBytes {
+		last = s.startSegment(last)
+	}
+	if n := len(s.waiting); n == 0 || s.waiting[n-1].segment != last {
+		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: make([]byte, 0, 4096)})
+	}
+	w := &s.waiting[len(s.waiting)-1]
+	start := len(w.data)
+	w.data = fields(appendNumbers(append(w.data, make([]byte, recordHeader)...), kind, uint64(id)))
+
+	record := w.data[start:]
+	binary.LittleEndian.PutUint32(record[8:], uint32(len(record)-recordHeader))
+	binary.LittleEndian.PutUint64(record, xxh3.HashSeed(record[8:], uint64(last.number)))
+	at := location{last.number, last.size, uint32(len(record))}
+	last.size += at.size
+	s.fresh += len(record)
+	return at
+}
+
+func (s *logStore) startSegment(after *segment) *segment {
+	next := &segment{number: after.number + 1}
+	s.segments = append(s.segments, next)
+	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size)) })
+	return next
+}
+
+// openRecord returns the body of the record that data starts with, or nil if there is none intact.
+func openRecord(data []byte, segment uint32) []byte {
+	if len(data) < recordHeader {
+		return nil
+	}
+	end := recordHeader + int(binary.LittleEndian.Uint32(data[8:]))
+	if end == recordHeader || end > len(data) || binary.LittleEndian.Uint64(data) != xxh3.HashSeed(data[8:end], uint64(segment)) {
+		return nil
+	}
+	return data[recordHeader:end]
+}
+
+func (s *logStore) readable(at location) bool {
+	return at.segment < s.written.segment || at.segment == s.written.segment && at.offset < s.written.offset
+}
+
+func (s *logStore) readEntry(at location) (*raftpb.Entry, error) {
+	data := make([]byte, at.size)
+	_, err := s.segments[at.segment-s.segments[0].number].file.ReadAt(data, int64(at.offset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	d := decoder{rest: openRecord(data, at.segment)}
+	_, _ = d.number(), d.number() // the kind and the group
+	if e := d.entry(d.number()); !d.bad {
+		return e, nil
+	}
+	return nil, fmt.Errorf("%w: %s at byte %d", errDamaged, s.path(at.segment), at.offset)
+}
+
+// seal returns the work that makes all that has been appended durable, and what to do on the loop
+// afterwards. Only one may be under way.
+func (s *logStore) seal() (work func() error, done func()) {
+	writes, retired, last := s.waiting, s.retired, s.segments[len(s.segments)-1]
+	end := location{segment: last.number, offset: last.size}
+	s.waiting, s.retired = nil, nil
+	return func() error {
+		// In order, so that a segment exists only if all before it are whole.
+		for _, w := range writes {
+			if err := s.write(w); err != nil {
+				return err
+			}
+		}
+		return s.keepAsSpares(retired)
+	}, func() { s.written = end }
+}
+
+func (s *logStore) write(w write) (err error) {
+	if w.segment.file == nil {
+		if w.segment.file, w.segment.length, err = s.create(w.segment.number); err != nil {
+			return err
+		}
+	}
+	// A sync that makes a file longer also waits for the file system's journal, and so for whatever
+	// the store is writing. A new file is therefore grown in strides, with zeros, which read as the end.
+	data := w.data
+	if end := int64(w.offset) + int64(len(data)); end > w.segment.length {
+		data = append(data, make([]byte, min(growthBytes, s.segmentBytes/4))...)
+		w.segment.length = int64(w.offset) + int64(len(data))
+	}
+	if _, err := w.segment.file.WriteAt(data, int64(w.offset)); err != nil {
+		return err
+	}
+	return w.segment.file.SyncData()
+}
+
+func (s *logStore) create(number uint32) (file vfs.File, length int64, err error) {
+	if len(s.spares) > 0 {
+		spare := s.spares[0]
+		s.spares = s.spares[1:]
+		file, length, err = spare.file, spare.length, s.fs.Rename(s.path(spare.number), s.path(number))
+	} else {
+		file, err = s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+	}
+	return file, length, errors.Join(err, durable.SyncFolder(s.fs, s.dir))
+}
+
+// keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
+func (s *logStore) keepAsSpares(retired []*segment) error {
+	for s.spares = append(s.spares, retired...); len(s.spares) > spareSegments; s.spares = s.spares[1:] {
+		oldest := s.spares[0]
+		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *logStore) close() (err error) {
+	for _, segments := range [][]*segment{s.spares, s.retired, s.segments} {
+		for _, seg := range segments {
+			if seg.file != nil {
+				err = errors.Join(err, seg.file.Close())
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	pulseEvery = 3  // ticks
+	downAfter  = 15 // ticks of silence
+	// wantedFor is how long pulses go on after the last sign that either side has a use for them.
+	wantedFor = 3 * second
+)
+
+// peer is another node with which this one shares a group.
+type peer struct {
+	host    *Host
+	name    string
+	id      uint64
+	address machine.Peer
+	life    uint64
+
+	heardAt     ticks // zero if it is silent
+	hearsUs     bool
+	stalled     bool
+	turnaround  time.Duration
+	steadySince ticks // when it last came up, or stalled
+
+	slowUntil ticks // leadership does not return to it before then
+	rest      ticks
+
+	wantedUntil ticks
+	askedUntil  ticks
+
+	link
+}
+
+// Up reports whether this node and another, with which it shares a group, hear each other.
+func (h *Host) Up(node string) bool {
+	p := h.peers[raftID(node)]
+	return node == h.name || p != nil && p.up()
+}
+
+func (p *peer) up() bool { return p.heardAt != 0 && p.hearsUs }
+
+// fit reports whether the peer could lead.
+func (p *peer) fit() bool { return p.up() && !p.stalled }
+
+func (h *Host) peer(name string) *peer {
+	id := raftID(name)
+	p := h.peers[id]
+	if p == nil {
+		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor}
+		h.peers[id] = p
+		h.peerList = append(h.peerList, p)
+	}
+	return p
+}
+
+// want keeps pulses going with a node.
+func (h *Host) want(name string) *peer {
+	p := h.peer(name)
+	p.wantedUntil = h.now + wantedFor
+	return p
+}
+
+func (g *Group) meetPeers() {
+	for _, names := range [][]string{g.placement, g.roster().GetVoters(), g.roster().GetLearners(), {g.status.Leader}} {
+		for _, name := range names {
+			if name != g.host.name && name != "" {
+				g.host.want(name)
+			}
+		}
+	}
+}
+
+func (h *Host) tendPeers() {
+	for _, p := range h.peerList {
+		if p.heardAt != 0 && (h.now-p.heardAt > downAfter || p.unused()) {
+			p.update(0, false)
+		}
+		if h.now%pulseEvery == 0 || p.life == 0 {
+			p.pulse()
+		}
+	}
+	h.peerList = slices.DeleteFunc(h.peerList, func(p *peer) bool {
+		if p.unused() {
+			delete(h.peers, p.id)
+		}
+		return p.unused()
+	})
+}
+
+func (p *peer) unused() bool { return p.host.now > max(p.wantedUntil, p.askedUntil) }
+
+func (p *peer) pulse() {
+	h := p.host
+	if p.heardAt == 0 {
+		if address, ok := h.config.Resolve(p.name); ok {
+			p.address = address
+		}
+	}
+	if p.address == (machine.Peer{}) {
+		return
+	}
+	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	pulse.TurnaroundUs = uint32(h.turnaround.mean.Microseconds())
+	if p.heardAt != 0 {
+		pulse.Hears = p.life
+	}
+	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
+}
+
+func (h *Host) receivePulse(from machine.Sender, body []byte) {
+	var pulse replicapb.Pulse
+	if pulse.UnmarshalVT(body) != nil || !pulse.Wanted && h.peers[raftID(from.Name)] == nil {
+		return
+	}
+	p := h.peer(from.Name)
+	if pulse.Farewell {
+		if from.Life == p.life {
+			p.update(0, false)
+		}
+		return
+	}
+	if from.Life != p.life {
+		p.reborn(from.Life)
+	}
+	if pulse.Wanted {
+		p.askedUntil = h.now + wantedFor
+	}
+	if pulse.Stalled {
+		p.steadySince = h.now
+	}
+	p.compareSpeed(time.Duration(pulse.TurnaroundUs) * time.Microsecond)
+	p.address, p.stalled = from.Peer, pulse.Stalled
+
+	wasSilent := p.heardAt == 0
+	p.update(h.now, pulse.Hears == h.m.Self().Life)
+	if wasSilent {
+		p.pulse()
+	}
+}
+
+// reborn notes that the peer is a new process, whose disk may hold less than the last one's did.
+func (p *peer) reborn(life uint64) {
+	h := p.host
+	// Answers to the old life must be out of Raft, and marked as its, before the new one is known.
+	h.turn(math.MaxInt)
+	p.update(0, false)
+	p.life, p.link = life, link{}
+	for _, g := range h.sorted {
+		delete(g.reports, p.name)
+		if g.lead != nil {
+			g.resetFollower(p.name)
+		}
+	}
+}
+
+// update tells the groups if the peer has come up or gone down.
+func (p *peer) update(heardAt ticks, hearsUs bool) {
+	was := p.up()
+	p.heardAt, p.hearsUs = heardAt, hearsUs
+	if p.up() == was {
+		return
+	}
+	h := p.host
+	p.steadySince = h.now
+	h.m.Log().Debug("a peer changed", "peer", p.name, "up", p.up())
+	for _, g := range h.sorted {
+		switch {
+		case g.erasing:
+		case g.leader == p:
+			g.forgetLeader()
+			g.maybeCampaign()
+		case g.lead != nil:
+			g.followerChanged(p)
+		case g.leader == nil && p.up() && slices.Contains(g.consulted(), p.name):
+			g.ask(p)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// strainedRest holds a transfer back, after each chunk, while compaction is behind.
+const strainedRest = 100 * time.Millisecond
+
+// incoming is a snapshot being written to tables beside the store. The copy goes on as it was until
+// the last chunk; then the tables replace its span of the store in one step.
+type incoming struct {
+	id       uint64
+	from     *peer
+	offer    *replicapb.Offer
+	tables   *tables
+	chunks   uint64
+	deadline ticks
+	writing  bool // off the loop
+}
+
+func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
+	t, p := &replicapb.Transfer{}, h.peers[raftID(from.Name)]
+	if t.UnmarshalVT(body) != nil || p == nil || p.life != from.Life || t.ToLife != h.m.Self().Life {
+		return
+	}
+	switch g := h.groups[GroupID(t.Group)]; {
+	case g == nil || g.erasing:
+		if t.GetReply() == nil {
+			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}}})
+		}
+	case t.GetOffer().GetApplied().GetRoster() != nil:
+		g.receiveOffer(p, t.Id, t.GetOffer())
+	case t.GetChunk() != nil:
+		g.receiveChunk(p, t.Id, t.GetChunk())
+	case t.GetReply() != nil:
+		g.receiveReply(p, t.Id, t.GetReply())
+	}
+}
+
+func (g *Group) sendReply(to *peer, id uint64, verdict replicapb.Reply_Verdict) {
+	reply := &replicapb.Reply{Verdict: verdict, Term: g.term()}
+	to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: id, Step: &replicapb.Transfer_Reply{Reply: reply}})
+}
+
+// judge decides on an offer, when it arrives and again just before it is installed.
+func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
+	switch {
+	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
+		return replicapb.Reply_REFUSED
+	case o.Seed && g.votesUnderAnother(from):
+		// The group has moved here, and the sender and its quorum are back from disks older than that.
+		return replicapb.Reply_REFUSED
+	case o.Seed && g.seededIn != o.Term:
+		return replicapb.Reply_MORE
+	case !g.compared:
+		return replicapb.Reply_REFUSED
+	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
+		// To install it would drop the entries after it, which this copy may have acknowledged.
+		return replicapb.Reply_DONE
+	}
+	return replicapb.Reply_MORE
+}
+
+func (g *Group) votesUnderAnother(than *peer) bool {
+	return slices.Contains(g.roster().GetVoters(), g.host.name) && (g.lead != nil || g.leader != nil && g.leader != than)
+}
+
+func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
+	h := g.host
+	if !g.followEra(offer.Era) {
+		return
+	}
+	verdict := g.judge(from, offer)
+	if verdict == replicapb.Reply_MORE {
+		g.abortIncoming()
+		if h.receiving >= transfersAtOnce {
+			verdict = replicapb.Reply_REFUSED
+		} else {
+			h.receiving++
+			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
+			g.incoming.tables = h.newTables(g.id, offer.Applied)
+			g.wake()
+		}
+	}
+	g.acked = position{} // the leader will probe afresh
+	g.sendReply(from, id, verdict)
+}
+
+func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
+	h, in := g.host, g.incoming
+	if in == nil || in.id != id || in.writing || chunk.Sequence != in.chunks+1 {
+		g.sendReply(from, id, replicapb.Reply_REFUSED)
+		return
+	}
+	in.chunks++
+	in.writing, in.deadline = true, h.now+transferTimeout
+	h.offLoop(func() error { return in.tables.add(chunk) }, func(err error) {
+		in.writing = false
+		switch {
+		case g.incoming != in:
+			h.discard(in.tables)
+		case err != nil:
+			g.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
+			g.abortIncoming()
+			g.sendReply(from, id, replicapb.Reply_REFUSED)
+		case chunk.Last:
+			g.install(in)
+		case h.Pressure().Strained:
+			h.m.After(strainedRest, func() { g.sendReply(from, id, replicapb.Reply_MORE) })
+		default:
+			g.sendReply(from, id, replicapb.Reply_MORE)
+		}
+	})
+}
+
+// install replaces the copy's state, and then its log. After a crash between the two, alignWith
+// does the second.
+func (g *Group) install(in *incoming) {
+	h := g.host
+	if verdict := g.judge(in.from, in.offer); verdict != replicapb.Reply_MORE {
+		g.abortIncoming()
+		g.sendReply(in.from, in.id, verdict)
+		return
+	}
+	g.stopRaft()
+	g.installing, g.incoming = true, nil
+	g.publish()
+	h.offLoop(in.tables.ingest, func(err error) {
+		h.receiving--
+		g.installing = false
+		if !g.survives(err, "installing a snapshot") {
+			h.discard(in.tables)
+			return
+		}
+		g.applied = in.offer.Applied
+		at := position{g.applied.Term, g.applied.Index}
+		g.log.adoptTerm(in.offer.Term)
+		g.log.restartAt(at)
+		if in.offer.Seed {
+			g.suspect()
+			g.compared, g.floor, g.seededIn = true, at, in.offer.Term
+		}
+		if g.survives(g.state.Load(), "loading a snapshot") {
+			g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
+			g.meetPeers()
+			g.startRaft()
+			g.sendReply(in.from, in.id, replicapb.Reply_DONE)
+		}
+	})
+}
+
+func (g *Group) tendIncoming() {
+	if in := g.incoming; in != nil && (g.host.now > in.deadline || !in.from.up()) {
+		g.abortIncoming()
+	}
+}
+
+func (g *Group) abortIncoming() {
+	in := g.incoming
+	if in == nil {
+		return
+	}
+	g.incoming = nil
+	g.host.receiving--
+	if !in.writing {
+		g.host.discard(in.tables)
+	}
+}
+
+func (h *Host) discard(t *tables) {
+	h.offLoop(t.remove, func(err error) {
+		if err != nil {
+			h.m.Log().Warn("could not remove an unfinished snapshot; the next start will", "error", err)
+		}
+	})
+}

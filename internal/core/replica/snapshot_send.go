@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/snappy"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// transfersAtOnce bounds the snapshots that a node sends, and those that it receives.
+	transfersAtOnce = 2
+	transferTimeout = 5 * second
+	offerEvery      = second / 5
+)
+
+// outgoing is a snapshot on its way to a follower, one chunk at a time.
+type outgoing struct {
+	id       uint64
+	to       *peer
+	seed     bool
+	view     *pebble.Snapshot
+	next     []byte // the key that the next chunk starts at; nil after the last
+	chunks   uint64
+	sentAt   machine.Instant
+	deadline ticks
+	reading  bool // off the loop
+}
+
+// tendOutgoing starts a snapshot if the follower needs one, and gives up on one that is stuck.
+func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress) {
+	h := g.host
+	if f.outgoing != nil {
+		if h.now > f.outgoing.deadline {
+			g.abortOutgoing(f)
+		}
+		return
+	}
+	seed := g.unseeded(node)
+	needed := seed && g.status.Leading || !seed && progress.Next <= g.log.head.BaseIndex
+	if !needed || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
+		return
+	}
+	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: g.id.Prefix(), deadline: h.now + transferTimeout}
+	f.outgoing = o
+	h.sending = append(h.sending, o)
+	if !seed {
+		g.offer(o)
+		return
+	}
+	// A seed replaces whatever the learner has, and lets it skip comparing logs. That is safe only if
+	// it was no voter at some moment of its present life, which a deposed leader cannot know.
+	g.Barrier(func(err error) {
+		if f.outgoing != o {
+			return
+		}
+		if err == nil && g.unseeded(node) {
+			g.offer(o)
+		} else {
+			g.abortOutgoing(f)
+		}
+	})
+}
+
+func (g *Group) offer(o *outgoing) {
+	o.view = g.Store().NewSnapshot()
+	offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
+	o.sentAt = g.host.m.Now()
+	o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
+}
+
+func (p *peer) transfer(t *replicapb.Transfer) {
+	t.ToLife = p.life
+	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
+}
+
+func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
+	if g.lead == nil {
+		return
+	}
+	f := g.follower(from.name)
+	o := f.outgoing
+	if o == nil || o.id != id || o.view == nil || o.reading {
+		return
+	}
+	switch {
+	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
+		o.deadline = g.host.now + transferTimeout
+		g.host.m.After(g.host.rest(o.sentAt), func() { g.sendChunk(f, o) })
+	case r.Verdict == replicapb.Reply_DONE:
+		g.abortOutgoing(f)
+		f.seeded = f.seeded || o.seed
+		g.resetProgress(from.name)
+	default:
+		g.abortOutgoing(f)
+		if r.Term > g.term() {
+			g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from.id, Term: &r.Term})
+		}
+	}
+}
+
+// rest paces a transfer by what its last chunk took at the far end, so that it slows down by itself
+// when that machine or the network is busy with clients.
+func (h *Host) rest(sentAt machine.Instant) time.Duration {
+	return min(h.m.Now().Sub(sentAt)/2, 100*time.Millisecond)
+}
+
+func (g *Group) sendChunk(f *follower, o *outgoing) {
+	if f.outgoing != o || o.reading || o.next == nil {
+		return
+	}
+	o.reading = true
+	o.chunks++
+	chunk := &replicapb.Chunk{Sequence: o.chunks}
+	size := min(max(g.host.config.MemoryBytes/1024, 1<<10), 512<<10)
+	var next []byte
+	g.host.offLoop(func() (err error) {
+		chunk.Pairs, next, err = readChunk(o.view, o.next, g.id.prefixEnd(), int(size))
+		return err
+	}, func(err error) {
+		o.reading = false
+		if f.outgoing != o {
+			g.host.endTransfer(o)
+		} else if g.survives(err, "reading a snapshot") {
+			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
+			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
+		}
+	})
+}
+
+// readChunk returns about size bytes of pairs from a key on, and the key after them, if any.
+func readChunk(view *pebble.Snapshot, from, end []byte, size int) (compressed, next []byte, err error) {
+	it, err := view.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err != nil {
+		return nil, nil, err
+	}
+	pairs := make([]byte, 0, size+size/8)
+	for it.First(); it.Valid(); it.Next() {
+		if len(pairs) >= size {
+			next = append(next, it.Key()...)
+			break
+		}
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return nil, nil, errors.Join(err, it.Close())
+		}
+		pairs = appendBytesField(appendBytesField(pairs, it.Key()), value)
+	}
+	return snappy.Encode(nil, pairs), next, it.Close()
+}
+
+func (g *Group) abortOutgoing(f *follower) {
+	o := f.outgoing
+	if o == nil {
+		return
+	}
+	f.outgoing, f.offerAt = nil, g.host.now+offerEvery
+	if !o.reading {
+		g.host.endTransfer(o)
+	}
+}
+
+func (g *Group) endOutgoing() {
+	for _, f := range g.lead.followers { // in any order: this only frees things
+		g.abortOutgoing(f)
+	}
+}
+
+func (h *Host) endTransfer(o *outgoing) {
+	h.sending = slices.DeleteFunc(h.sending, func(other *outgoing) bool { return other == o })
+	if o.view != nil {
+		_ = o.view.Close() // fails only if it is closed twice
+	}
+}

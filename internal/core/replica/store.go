@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// store is the Pebble database that holds every copy's state.
+type store struct {
+	db      *pebble.DB
+	options *pebble.Options
+
+	mu      sync.Mutex
+	damaged []pebble.DataCorruptionInfo // found on any goroutine, dealt with on the loop
+}
+
+func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) {
+	s := &store{options: storeOptions(memoryBytes)}
+	s.options.FS = f.fs
+	s.options.Logger = pebbleLogger{m}
+	s.options.EventListener = &pebble.EventListener{
+		DataCorruption: s.noteDamage,
+		BackgroundError: func(err error) {
+			if !pebble.IsCorruptionError(err) {
+				m.Log().Error("the store's background work failed", "error", err)
+			}
+		},
+	}
+	s.options.EnsureDefaults()
+	var err error
+	s.db, err = pebble.Open(f.path(storeFolder), s.options)
+	// Pebble does not mark every kind of damage as such: a file may be missing, or fail to parse. What
+	// is certainly not damage is a refusal by the operating system.
+	if errno, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errno == syscall.ENOENT) {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return s, err
+}
+
+func storeOptions(memoryBytes int64) *pebble.Options {
+	// Memtables start small and grow to this. With little memory the log is short, and has the store
+	// flush long before one fills: so in the simulator no flush happens behind the loop's back.
+	memtable := min(max(memoryBytes/16, 16<<20), 64<<20)
+	o := &pebble.Options{
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   max(memoryBytes, 1<<20), // memtables are counted in it
+		DisableWAL:                  true,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall stops every group on the node. Pressure holds writers back long before.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              4 * memtable,
+		MaxOpenFiles:               4096,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // or it would not be durable
+	o.Experimental.ReadSamplingMultiplier = -1                            // reads never cause compactions
+	for i := range o.Levels {
+		o.Levels[i].BlockSize = 4 << 10
+		o.Levels[i].IndexBlockSize = 124 << 10
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	// State machines compress their values once. Blocks would be compressed again by every compaction.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return o
+}
+
+// appliedStates finds every group that has state in the store.
+func (s *store) appliedStates() (states map[GroupID]*replicapb.Applied, err error) {
+	it, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, it.Close()) }()
+
+	states = map[GroupID]*replicapb.Applied{}
+	for ok := it.First(); ok; {
+		id := GroupID(binary.BigEndian.Uint16(it.Key()))
+		states[id] = &replicapb.Applied{}
+		if err := states[id].UnmarshalVT(it.Value()); err != nil || string(it.Key()) != string(id.appliedKey()) {
+			return nil, fmt.Errorf("%w: group %d has state but no applied index", errDamaged, id)
+		}
+		ok = it.SeekGE(id.span().End)
+	}
+	return states, nil
+}
+
+func (s *store) noteDamage(info pebble.DataCorruptionInfo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, known := range s.damaged {
+		if known.Path == info.Path {
+			return
+		}
+	}
+	s.damaged = append(s.damaged, info)
+}
+
+func (s *store) takeDamage() []pebble.DataCorruptionInfo {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	damaged := s.damaged
+	s.damaged = nil
+	return damaged
+}
+
+// replace swaps a copy's keys, which nothing may be writing, for the tables' or for none, atomically
+// and durably. It flushes first: a swap that had to wait for a flush would hold up every write.
+func (s *store) replace(id GroupID, tables []string) error {
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	if len(tables) == 0 {
+		return s.db.Excise(context.Background(), id.span())
+	}
+	_, err := s.db.IngestAndExcise(context.Background(), tables, nil, nil, id.span())
+	return err
+}
+
+type pebbleLogger struct{ m machine.Machine }
+
+func (l pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.m.Log().Error("store: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.m.Fail(errors.New("store: " + fmt.Sprintf(format, args...)))
+}

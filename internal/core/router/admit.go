@@ -1,0 +1,61 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
+// whether it came from a client, another node or the other region.
+type candidate struct {
+	router *Router
+	job    *job
+	shard  *shard.Shard
+}
+
+// admit proposes a write in its tenant's turn, or sheds it.
+func (r *Router) admit(j *job, s *shard.Shard) {
+	if !r.mayPropose(j, s) {
+		return
+	}
+	request := j.GetRequest()
+	tenant, _ := tenantOf(request)
+	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
+	r.Admission.Write(tenant, cost, j.deadline, &candidate{r, j, s})
+}
+
+// Admit checks again, since the lease may have lapsed meanwhile.
+func (c *candidate) Admit(pass admission.Pass) {
+	if c.job.Question != nil && c.router.mayPropose(c.job, c.shard) {
+		c.router.propose(c.job, c.shard, pass.End)
+	} else {
+		pass.End(false)
+	}
+}
+
+func (c *candidate) Shed() {
+	c.router.refuse(c.job, pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less"))
+}
+
+// admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region
+// applies it until the other has, so it must not queue, in either, behind the moves of other shards.
+func (r *Router) admitMove(j *job, s *shard.Shard) {
+	move, lane := j.GetMove(), r.Admission.Spare
+	cost := admission.Cost(len(move.Tenants))
+	if move.Failback {
+		cost = admission.Cost(s.Report().TenantsAway)
+	}
+	switch {
+	case !r.mayMove(j, s):
+	case move.DryRun:
+		r.propose(j, s, func(bool) {})
+	default:
+		lane.Await(func() {
+			if j.Question != nil && r.mayMove(j, s) {
+				lane.Begin(cost)
+				r.propose(j, s, func(bool) { lane.End(cost) })
+			}
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A write or an order may be held up on its way to its leader for any time, as on the link, and must
+// not start once its asker has given up. So it expires, on the clock of the process that receives it.
+
+// transit is the longest that a change may be on its way. It leaves a far write time to cross the link.
+const transit = limits.FarWriteWait / 2
+
+// nearClock is the last reading of another node's clock, and when it arrived.
+type nearClock struct {
+	life        uint64
+	reading, at machine.Instant
+}
+
+// atLeast returns the least that the other clock can read at an instant of this one. They may drift
+// apart by two percent.
+func (c nearClock) atLeast(t machine.Instant) (life uint64, reading int64) {
+	elapsed := t.Sub(c.at)
+	return c.life, int64(c.reading.Add(elapsed - elapsed/50))
+}
+
+// askInTime asks for a change. If the receiver finds it late, that is most often because this node
+// had no recent reading of its clock. The refusal brings one, so it is asked once more.
+func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
+	r.askExpiring(to, q, deadline, func(a *routerpb.Answer) {
+		if a.GetLate() && r.m.Now() < deadline {
+			r.askExpiring(to, q, deadline, done)
+		} else {
+			done(a)
+		}
+	})
+}
+
+func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
+	q.PatienceMs = uint32(deadline.Sub(r.m.Now()).Milliseconds())
+	q.Life, q.Expiry = r.clocks[to].atLeast(deadline)
+	r.line.Ask(to, q, deadline, func(a *routerpb.Answer) {
+		if a.GetLife() != 0 {
+			r.clocks[to] = nearClock{life: a.Life, reading: machine.Instant(a.Clock), at: r.m.Now()}
+		}
+		done(a)
+	})
+}
+
+// askedAt returns the earliest that a change can have been asked for, on its receiver's clock.
+func askedAt(q *routerpb.Question) machine.Instant {
+	return machine.Instant(q.Expiry).Add(-patienceOf(q))
+}
+
+func patienceOf(q *routerpb.Question) time.Duration {
+	return time.Duration(q.PatienceMs) * time.Millisecond
+}
+
+// refuseIfLate answers a change that may have been on its way for too long, and reports whether it did.
+func (r *Router) refuseIfLate(q *routerpb.Question, answer func(*routerpb.Answer)) bool {
+	if q.Life == r.m.Self().Life && r.m.Now().Sub(askedAt(q)) < min(transit, patienceOf(q)/2) {
+		return false
+	}
+	why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "it took too long to reach node %s; try again", r.m.Self().Name)
+	answer(r.clocked(&routerpb.Answer{Response: why.Response(), Declined: true, Late: true}))
+	return true
+}
+
+func (r *Router) clocked(a *routerpb.Answer) *routerpb.Answer {
+	a.Life, a.Clock = r.m.Self().Life, int64(r.m.Now())
+	return a
+}
+
+// farDeadline returns when to give up on a far write.
+func (j *job) farDeadline() machine.Instant {
+	if j.source == nearNode {
+		return min(j.deadline, askedAt(j.Question).Add(limits.FarWriteWait))
+	}
+	return min(j.deadline, j.began.Add(limits.FarWriteWait))
+}
+
+// giveUp ends a job whose leader fell silent and which may not be repeated, once it can no longer
+// start there. An operator's word is weighed for some seconds before it is recorded, so it gets all its time.
+func (r *Router) giveUp(j *job) {
+	if j.out = true; j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
+		r.deadlines.At(r.m.Now().Add(transit), func() { r.expire(j) })
+	}
+}

@@ -1,0 +1,180 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// shardsAtOnce bounds the scans that one request has running in the region.
+const shardsAtOnce = 16
+
+// gather puts a request to every shard, and calls done with all the answers or reply with the first refusal.
+func (r *Router) gather(request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
+	// Neighbouring shards share machines, so they are taken in strides.
+	var order []uint32
+	stride := (len(r.shards) + shardsAtOnce - 1) / shardsAtOnce
+	for first := range stride {
+		for id := first; id < len(r.shards); id += stride {
+			order = append(order, uint32(id))
+		}
+	}
+	responses, left, failed := make([]*pb.Response, len(order)), len(order), false
+	var next func()
+	next = func() {
+		if len(order) == 0 || failed {
+			return
+		}
+		id := order[0]
+		order = order[1:]
+		r.askShard(id, request, func(response *pb.Response) {
+			responses[id] = response
+			switch left--; {
+			case failed:
+			case response.GetError() != nil:
+				failed = true
+				reply(response)
+			case left == 0:
+				done(responses)
+			default:
+				next()
+			}
+		})
+	}
+	for range shardsAtOnce {
+		next()
+	}
+}
+
+func (r *Router) digest(request *pb.Request, reply func(*pb.Response)) {
+	if id := request.GetDigest().Shard; id != nil {
+		r.askShard(*id, request, reply)
+		return
+	}
+	r.gather(request, reply, func(responses []*pb.Response) {
+		var digests []*pb.DigestResponse
+		for _, response := range responses {
+			digests = append(digests, response.GetDigest())
+		}
+		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
+	})
+}
+
+// listTakeovers adds up what each shard knows of each takeover.
+func (r *Router) listTakeovers(request *pb.Request, reply func(*pb.Response)) {
+	compare := func(a, b *pb.Takeover) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.From, b.From), cmp.Compare(a.Reason, b.Reason))
+	}
+	r.gather(request, reply, func(responses []*pb.Response) {
+		var all []*pb.Takeover
+		for _, response := range responses {
+			for _, t := range response.GetListTakeovers().GetItems() {
+				i, found := slices.BinarySearchFunc(all, t, compare)
+				if !found {
+					all = slices.Insert(all, i, t)
+					continue
+				}
+				sum := all[i]
+				sum.Tenants += t.Tenants
+				sum.StrandedWrites += t.StrandedWrites
+				sum.UndoneMoves += t.UndoneMoves
+				sum.UndoneCreations += t.UndoneCreations
+				sum.LossWindows = append(sum.LossWindows, t.LossWindows...)
+				sum.UnixMs = min(sum.UnixMs, t.UnixMs)
+			}
+		}
+		slices.SortStableFunc(all, func(a, b *pb.Takeover) int {
+			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.UnixMs, b.UnixMs))
+		})
+		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: all}}})
+	})
+}
+
+// paging fills one page of a list that runs through the shards in order. Its cursor is a shard's
+// number, a dot, and that shard's own cursor.
+type paging[T interface{ SizeVT() int }] struct {
+	router *Router
+	reply  func(*pb.Response)
+	ask    func(cursor string, limit uint32) *pb.Request
+	unwrap func(*pb.Response) (items []T, next string)
+	wrap   func(items []T, next string) *pb.Response
+
+	items []T
+	size  int
+}
+
+func (p *paging[T]) start(cursor string, limit uint32) {
+	number, inner, _ := strings.Cut(cmp.Or(cursor, "0"), ".")
+	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= len(p.router.shards) {
+		p.reply(shard.BadCursor().Response())
+	} else {
+		p.fill(uint32(id), inner, limits.Page(limit))
+	}
+}
+
+func (p *paging[T]) fill(id uint32, cursor string, room int) {
+	p.router.askShard(id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
+		if response.GetError() != nil {
+			p.reply(response)
+			return
+		}
+		items, next := p.unwrap(response)
+		p.items = append(p.items, items...)
+		for _, item := range items {
+			p.size += item.SizeVT()
+		}
+		switch {
+		case next != "":
+			next = fmt.Sprintf("%d.%s", id, next)
+		case int(id)+1 == len(p.router.shards):
+		case len(items) < room && p.size < limits.PageBytes:
+			p.fill(id+1, "", room-len(items))
+			return
+		default:
+			next = fmt.Sprintf("%d.", id+1)
+		}
+		page := p.wrap(p.items, next)
+		page.Unconfirmed = p.router.unconfirmed()
+		p.reply(page)
+	})
+}
+
+func (r *Router) listTenants(q *pb.ListTenantsRequest, reply func(*pb.Response)) {
+	(&paging[*pb.Tenant]{
+		router: r, reply: reply,
+		ask: func(cursor string, limit uint32) *pb.Request {
+			return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: q.Owner, Cursor: cursor, Limit: limit}}}
+		},
+		unwrap: func(r *pb.Response) ([]*pb.Tenant, string) {
+			return r.GetListTenants().GetItems(), r.GetListTenants().GetNext()
+		},
+		wrap: func(items []*pb.Tenant, next string) *pb.Response {
+			return &pb.Response{Body: &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Items: items, Next: next}}}
+		},
+	}).start(q.Cursor, q.Limit)
+}
+
+func (r *Router) listStranded(q *pb.ListStrandedRequest, reply func(*pb.Response)) {
+	ask := func(cursor string, limit uint32) *pb.Request {
+		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Cursor: cursor, Limit: limit}}}
+	}
+	if q.Tenant != "" {
+		r.askShard(r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), reply)
+		return
+	}
+	(&paging[*pb.StrandedWrite]{
+		router: r, reply: reply, ask: ask,
+		unwrap: func(r *pb.Response) ([]*pb.StrandedWrite, string) {
+			return r.GetListStranded().GetItems(), r.GetListStranded().GetNext()
+		},
+		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {
+			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next}}}
+		},
+	}).start(q.Cursor, q.Limit)
+}

@@ -1,0 +1,38 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// inquire finds out whether a waiting read's token is of an incarnation that is yet to arrive, or of
+// one that old disks have forgotten. To a copy they look alike. Only the leader in the token's own
+// region can tell: after a barrier it has all that its region has, and while the link flows, all
+// that the other has of its log. The read goes on waiting meanwhile.
+func (r *Router) inquire(j *job, s *shard.Shard) {
+	request := j.GetRequest()
+	origin, strange := s.StrangeToken(request)
+	if !strange {
+		return
+	}
+	probe := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
+	heed := func(response *pb.Response) {
+		if response.GetError().GetCode() == pb.Code_CODE_LOST {
+			r.respond(j, response)
+		}
+	}
+	switch leader, known := r.Directory.Resolve(s.Status().Leader); {
+	case origin != r.region:
+		r.askFar(probe, heed)
+	case s.Status().Leading:
+		s.Barrier(func(err error) {
+			if _, strange := s.StrangeToken(request); err == nil && strange && r.Mirror.Linked(s.ID) {
+				heed(shard.LostToken().Response())
+			}
+		})
+	case known && !j.Latest:
+		q := &routerpb.Question{Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe}}
+		r.line.Ask(leader, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+	}
+}

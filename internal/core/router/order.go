@@ -1,0 +1,50 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// leaderWait is how long an order waits for the directory to have a leader.
+const leaderWait = 4 * time.Second
+
+// order takes an operator's request to the directory's leader.
+func (r *Router) order(j *job) {
+	if late := r.m.Now().Sub(j.began) > leaderWait; late || !r.Directory.Status().Leading {
+		why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s has no leader just now; try again, and see `homeport status`", r.region.Name())
+		if late {
+			r.refuse(j, why)
+		} else {
+			r.pass(j, nil, why.Response())
+		}
+		return
+	}
+	j.out = true
+	request, reply := j.GetRequest(), func(response *pb.Response) { r.respond(j, response) }
+	switch request.GetBody().(type) {
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations:
+		r.orders.Do(j.Actor, request, reply)
+	case *pb.Request_Vouch:
+		if request.GetVouch().For == "disks" {
+			r.Directory.Audit(j.Actor, "vouch", "for the disks of "+r.region.Name())
+			reply(done())
+		} else {
+			r.orders.Do(j.Actor, request, reply)
+		}
+	default:
+		r.Directory.Do(j.Actor, request, reply)
+	}
+}
+
+func done() *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}} }
+
+// vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
+// once the directory can record again, and in each node's log regardless.
+func (r *Router) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
+	r.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_VouchDisks{VouchDisks: &routerpb.VouchDisks{}}}, true, func([]*routerpb.Answer) {
+		r.askGroup(uint32(replica.DirectoryGroup), actor, request, func(*pb.Response) { reply(done()) })
+	})
+}

@@ -1,0 +1,233 @@
+// Package router takes each request to where it is served: a read to any copy of its shard, a write
+// to the shard's leader and from there perhaps over the link, an operator's order to the directory's
+// leader, and a question about the whole region to every shard.
+//
+// It is also the only place where a write is acknowledged, and so where the lease is checked.
+//
+// Only the node where a request entered the region retries it. Any other serves it or declines, so
+// no request travels in circles, and none waits longer than the node that must answer it.
+package router
+
+import (
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Parts is what a router routes to.
+type Parts struct {
+	Admission *admission.Control
+	Directory *directory.Service
+	Lease     lease.Holder
+	Mirror    *mirror.Mirror
+	Cache     *shard.Cache
+	// Traffic, if set, reports the node's traffic for the region's status.
+	Traffic func() *pb.NodeTraffic
+}
+
+// Orders carries out what an operator asks about the right to write, at the directory's leader.
+type Orders interface {
+	Do(actor string, r *pb.Request, reply func(*pb.Response))
+}
+
+// Router runs on the loop, but for Submit.
+type Router struct {
+	Parts
+	m      machine.Machine
+	region pb.Region
+	host   *replica.Host
+	orders Orders
+
+	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
+	leaders   []string                      // by shard, as its copy here last knew
+	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
+	early     map[uint32][]*job             // reads that wait for an entry, by shard
+	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	clocks    map[machine.Peer]nearClock
+	deadlines *machine.Deadlines
+	surveying surveying
+	farView   farView
+}
+
+// New returns a router for a cluster of so many shards. Start completes it.
+func New(m machine.Machine, shards int, parts Parts) *Router {
+	r := &Router{
+		Parts: parts, m: m, region: m.Self().Site.Region(),
+		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
+		early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
+	}
+	r.clocks = map[machine.Peer]nearClock{}
+	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
+	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
+	r.Mirror.ServeFar = r.serveFar
+	return r
+}
+
+// Start gives the router the parts that themselves need it first.
+func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = host, orders }
+
+// NewShard returns the state machine for a new copy of a shard.
+func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
+	s := shard.New(r.m, g, r, r.Cache)
+	r.shards[s.ID].Store(s)
+	r.Mirror.Opened()
+	return s
+}
+
+// Applied implements shard.Observer, as do Changed and Closed.
+func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
+	r.Mirror.Applied(s, appended)
+	r.wake(s)
+}
+
+func (r *Router) Changed(s *shard.Shard) {
+	r.Mirror.Changed(s)
+	r.wake(s)
+	// What was passed to a leader that has fallen silent need not wait out its time there.
+	was := r.leaders[s.ID]
+	r.leaders[s.ID] = s.Status().Leader
+	if was != "" && !r.host.Up(was) {
+		if peer, ok := r.Directory.Resolve(was); ok {
+			r.m.Soon(func() { r.line.GiveUp(peer) })
+		}
+	}
+}
+
+func (r *Router) Closed(s *shard.Shard) {
+	r.Mirror.Closed(s)
+	r.shards[s.ID].CompareAndSwap(s, nil)
+}
+
+// Copies visits this node's copies of shards, in order.
+func (r *Router) Copies(visit func(*shard.Shard) bool) {
+	for i := range r.shards {
+		if s := r.shards[i].Load(); s != nil && !visit(s) {
+			return
+		}
+	}
+}
+
+// Submit answers requests that are valid and authorized, each once and within its time limit. Reads
+// that a local copy can serve are answered before it returns, and never touch the loop. Safe from
+// any goroutine; reply must not block.
+func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	var reads, rest []*pb.Request
+	for _, request := range requests {
+		if request.GetGet() != nil || request.GetList() != nil {
+			reads = append(reads, request)
+		} else {
+			rest = append(rest, request)
+		}
+	}
+	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
+	if len(reads) == 0 {
+		return
+	}
+	rest = nil
+	unconfirmed := r.unconfirmed()
+	for _, request := range reads {
+		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
+			if response, answer := s.Read(request); answer == shard.Final {
+				response.Id, response.Unconfirmed = request.Id, unconfirmed
+				reply(response)
+				continue
+			}
+		}
+		rest = append(rest, request)
+	}
+	r.post(actor, rest, reply)
+}
+
+func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	if len(requests) == 0 {
+		return
+	}
+	r.m.Post(func() {
+		for _, request := range requests {
+			id := request.Id
+			r.Do(actor, request, func(response *pb.Response) {
+				response.Id = id
+				reply(response)
+			})
+		}
+	})
+}
+
+// Do answers one request.
+func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.Far {
+		r.askFar(request, reply)
+		return
+	}
+	switch body := request.Body.(type) {
+	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
+		if tenant, ok := tenantOf(request); ok {
+			r.askGroup(r.shardOf(tenant), actor, request, reply)
+		} else {
+			reply(shard.NoSuchItem().Response())
+		}
+	case *pb.Request_ReadLog:
+		r.askShard(body.ReadLog.Shard, request, reply)
+	case *pb.Request_Routes:
+		reply(r.routes())
+	case *pb.Request_Status:
+		r.status(body.Status, reply)
+	case *pb.Request_ListTenants:
+		r.listTenants(body.ListTenants, reply)
+	case *pb.Request_ListStranded:
+		r.listStranded(body.ListStranded, reply)
+	case *pb.Request_ListTakeovers:
+		r.listTakeovers(request, reply)
+	case *pb.Request_Digest:
+		r.digest(request, reply)
+	default:
+		if request.GetVouch().GetFor() == "disks" {
+			r.vouchDisks(actor, request, reply)
+		} else {
+			r.askGroup(uint32(replica.DirectoryGroup), actor, request, reply)
+		}
+	}
+}
+
+func tenantOf(request *pb.Request) (string, bool) {
+	if resolve := request.GetResolve(); resolve != nil {
+		return shard.TenantOfStranded(resolve.Id)
+	}
+	return request.Tenant(), true
+}
+
+func (r *Router) shardOf(tenant string) uint32 { return pb.ShardOf(tenant, len(r.shards)) }
+
+func (r *Router) unconfirmed() bool { return !r.Lease.Holds(r.Lease.Standing().Term) }
+
+func (r *Router) routes() *pb.Response {
+	atlas := r.Directory.Near()
+	if atlas == nil {
+		return errStarting().Response()
+	}
+	routes := &pb.RoutesResponse{Region: r.region}
+	for _, m := range atlas.Members {
+		routes.Nodes = append(routes.Nodes, &pb.RouteNode{Name: m.Name, Grpc: m.GRPC, Http: m.HTTP, Down: m.Down})
+	}
+	for _, copies := range atlas.Shards {
+		route := &pb.Route{}
+		for _, member := range copies {
+			route.Copies = append(route.Copies, uint32(member))
+		}
+		routes.Shards = append(routes.Shards, route)
+	}
+	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}}
+}
+
+func errStarting() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node has not yet heard from its region's directory; try again, or another node")
+}

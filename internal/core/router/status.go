@@ -1,0 +1,94 @@
+package router
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/lease"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
+	r.survey(func(s *survey) {
+		standing := r.Lease.Standing()
+		status := &pb.StatusResponse{
+			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+		}
+		states := map[string]int{}
+		for _, report := range s.shards {
+			states[report.GetState()]++
+			if report.GetLeader() == "" {
+				status.ShardsSilent++
+			}
+			if report != nil {
+				addShard(status, report, q.Shards)
+			}
+		}
+		status.State = r.state(standing, states)
+		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
+		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
+	})
+}
+
+// silentNodes names the members that neither reported nor pulse. A survey passes over those that the
+// directory has as down, and a directory with no leader cannot note that one is back.
+func (r *Router) silentNodes(s *survey) (names []string) {
+	atlas := r.Directory.Near()
+	if atlas == nil || r.Traffic == nil {
+		return nil
+	}
+	heard := map[string]bool{}
+	for _, traffic := range s.traffic {
+		heard[traffic.GetNode()] = true
+	}
+	for _, m := range atlas.Members {
+		if !heard[m.Name] && !r.host.Up(m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
+	status.Tenants += report.Tenants
+	status.TenantsOwned += report.TenantsOwned
+	status.TenantsAway += report.TenantsAway
+	status.StrandedOpen += report.StrandedOpen
+	status.Link.BacklogEvents += report.BacklogEvents
+	status.Link.LagSeconds = max(status.Link.LagSeconds, report.LagSeconds)
+	if report.Alarm != "" {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
+	}
+	if list {
+		status.Shards = append(status.Shards, report)
+	}
+}
+
+// state sums a region up in a word, from how many shards are in each state. No copy is ready of those with none.
+func (r *Router) state(standing lease.Standing, shards map[string]int) string {
+	switch {
+	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
+		return "rejoining"
+	case !r.Lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.shards):
+		return "fenced"
+	default:
+		return "serving"
+	}
+}
+
+func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {
+	here, other := r.region.Name(), r.region.Other().Name()
+	raise := func(when bool, format string, args ...any) {
+		if when {
+			alarms = append(alarms, fmt.Sprintf(format, args...))
+		}
+	}
+	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
+	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
+	raise(!standing.LinkUp, "%s cannot be reached", other)
+	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
+	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
+	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
+	raise(status.StrandedOpen > 0, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	return alarms
+}

@@ -1,0 +1,167 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	surveyWait = 400 * time.Millisecond
+	// meshNodes is the largest region in which any node may ask all the others. In a larger one that
+	// would soon connect every pair, so one node surveys for all.
+	meshNodes = 16
+)
+
+// surveying lets callers share a survey, but only one that began after they asked: someone who has
+// just written and then sees no backlog can rely on it.
+type surveying struct {
+	running bool
+	next    []func(*survey)
+}
+
+// survey is what the region's nodes say of themselves.
+type survey struct {
+	// shards has each shard's leader's report or else a follower's; nil if no copy is ready.
+	shards  []*pb.ShardStatus
+	traffic []*pb.NodeTraffic
+	alarms  []string
+}
+
+// askAll puts a question to every node, or to those that are not known to be down.
+func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
+	peers := []machine.Peer{r.m.Self().Peer}
+	if atlas := r.Directory.Near(); atlas != nil {
+		for _, m := range atlas.Members {
+			if m.Name != r.m.Self().Name && (evenDown || !m.Down) {
+				peers = append(peers, m.Peer)
+			}
+		}
+	}
+	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
+	ask := r.line.Ask
+	if q.GetVouchDisks() != nil {
+		ask = r.askInTime
+	}
+	for i, peer := range peers {
+		ask(peer, q, r.m.Now().Add(surveyWait), func(a *routerpb.Answer) {
+			answers[i] = a
+			if left--; left == 0 {
+				done(answers)
+			}
+		})
+	}
+}
+
+func (r *Router) report() *routerpb.Answer {
+	a := &routerpb.Answer{}
+	for s := range r.Copies {
+		if s.Status().Ready {
+			a.Shards = append(a.Shards, r.Mirror.Report(s))
+		}
+	}
+	if r.Traffic != nil {
+		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
+	}
+	if r.host.Pressure().DiskFull {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes are refused", r.m.Self().Name))
+	}
+	return a
+}
+
+// survey asks the region's surveyor, if it has one that answers, and otherwise every node.
+func (r *Router) survey(done func(*survey)) {
+	surveyor, ok := r.surveyor()
+	if !ok {
+		r.surveyHere(done)
+		return
+	}
+	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true}}}
+	// It may have to finish one survey before it begins this one.
+	r.line.Ask(surveyor, q, r.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
+		if a == nil {
+			r.surveyHere(done)
+			return
+		}
+		done(r.sum(a))
+	})
+}
+
+// surveyor returns a node that holds the directory, and is not its busy leader if that can be helped.
+func (r *Router) surveyor() (machine.Peer, bool) {
+	if atlas := r.Directory.Near(); atlas != nil && len(atlas.Members) > meshNodes {
+		for _, i := range slices.Backward(atlas.Directory) {
+			if m := atlas.Members[i]; !m.Down {
+				return m.Peer, m.Name != r.m.Self().Name
+			}
+		}
+	}
+	return machine.Peer{}, false
+}
+
+// surveyFor answers for the region as if it were one node.
+func (r *Router) surveyFor(answer func(*routerpb.Answer)) {
+	r.surveyHere(func(s *survey) {
+		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
+		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms})
+	})
+}
+
+func (r *Router) surveyHere(done func(*survey)) {
+	r.surveying.next = append(r.surveying.next, done)
+	if !r.surveying.running {
+		r.runSurvey()
+	}
+}
+
+func (r *Router) runSurvey() {
+	callers := r.surveying.next
+	if r.surveying = (surveying{running: len(callers) > 0}); !r.surveying.running {
+		return
+	}
+	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
+		s := r.sum(answers...)
+		for _, done := range callers {
+			done(s)
+		}
+		r.runSurvey()
+	})
+}
+
+func (r *Router) sum(answers ...*routerpb.Answer) *survey {
+	s := &survey{shards: make([]*pb.ShardStatus, len(r.shards))}
+	for _, a := range answers {
+		s.add(a)
+	}
+	return s
+}
+
+func (s *survey) add(a *routerpb.Answer) {
+	for _, report := range a.GetShards() {
+		if int(report.Shard) >= len(s.shards) {
+			continue
+		}
+		if best := s.shards[report.Shard]; best == nil || report.RaftTerm > best.RaftTerm || report.RaftTerm == best.RaftTerm && report.Leader != "" {
+			s.shards[report.Shard] = report
+		}
+	}
+	s.traffic = append(s.traffic, a.GetTraffic()...)
+	s.alarms = append(s.alarms, a.GetAlarms()...)
+}
+
+// Survey implements failover.Shards.
+func (r *Router) Survey(done func([]*pb.ShardStatus)) {
+	r.surveyHere(func(s *survey) {
+		leaders := slices.Clone(s.shards)
+		for i, report := range leaders {
+			if report.GetLeader() == "" {
+				leaders[i] = nil
+			}
+		}
+		done(leaders)
+	})
+}

@@ -1,0 +1,202 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// fencePatience is how long a write waits for a lease or a link that may be a moment away.
+	fencePatience = 500 * time.Millisecond
+	// A planned move pauses its tenants until the target has the shard's whole backlog.
+	longestMoveBacklog = 10_000
+)
+
+// write takes a write or a move to the shard's leader, and there decides where it goes.
+func (r *Router) write(j *job) {
+	s := r.shards[j.Group].Load()
+	if s == nil || !s.Status().Leading {
+		r.pass(j, s, errNotHere(j))
+		return
+	}
+	if e := shard.Unwritable(s.Account()); e != nil {
+		r.hesitate(j, e, r.soonConfirmed(s))
+		return
+	}
+	if j.GetMove() != nil {
+		r.admitMove(j, s)
+		return
+	}
+	request := j.GetRequest()
+	tenant, _ := tenantOf(request)
+	switch owner, epoch := s.Owner(tenant); {
+	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
+		r.admit(j, s)
+	case j.source != farRegion:
+		r.forward(j, s, epoch)
+	case j.farEpoch > epoch:
+		// The move that makes this region the owner is on its way here.
+		r.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant is moving; try again"))
+	default:
+		r.decline(j, nil)
+	}
+}
+
+// hesitate refuses a job, after waiting a little if there is hope.
+func (r *Router) hesitate(j *job, why *pb.Error, hope bool) {
+	if hope && r.m.Now().Sub(j.began) < fencePatience {
+		r.later(j, why)
+	} else {
+		r.refuse(j, why)
+	}
+}
+
+// forward sends a write to its owner, or answers here what can be answered without it.
+func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
+	request, other := j.GetRequest(), r.region.Other()
+	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
+	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
+	unreachable := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", other.Name(), r.region.Name())
+	switch {
+	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
+		r.admit(j, s)
+	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
+		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
+	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
+		r.hesitate(j, unreachable, r.Lease.Standing().LinkUp)
+	default:
+		j.out = true
+		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
+			if j.out = false; response == nil {
+				r.later(j, unreachable)
+			} else {
+				r.respond(j, response)
+			}
+		})
+	}
+}
+
+// mayMove is to a move what mayPropose is to every proposal.
+func (r *Router) mayMove(j *job, s *shard.Shard) bool {
+	move, standing := j.GetMove(), r.Lease.Standing()
+	report := r.Mirror.Report(s)
+	switch {
+	case move.To == r.region:
+		return r.mayPropose(j, s)
+	case standing.Deposed == move.To:
+		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
+	case !r.Mirror.Linked(s.ID):
+		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
+	case report.BacklogEvents > longestMoveBacklog:
+		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
+	default:
+		return r.mayPropose(j, s)
+	}
+	return false
+}
+
+// Move implements failover.Shards.
+func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, err *pb.Error)) {
+	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun}
+	r.start(&job{
+		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
+		reply:    func(a *routerpb.Answer) { done(a.Tenants, a.Response.GetError()) },
+	}, limits.WriteWait)
+}
+
+// mayPropose checks the lease, and all else that a proposal needs. If it says no, it has dealt with the job.
+func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
+	standing := r.Lease.Standing()
+	request := j.GetRequest()
+	needsLink := request.GetCommit().GetBoth()
+	if create := request.GetCreateTenant(); create != nil && create.Home != r.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
+		_, epoch := s.Owner(create.Tenant)
+		needsLink = epoch == 0
+	}
+	switch {
+	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)):
+		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
+	case r.host.Pressure().DiskFull && request != nil:
+		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; an operator must make room", r.m.Self().Name))
+	case needsLink && !r.Mirror.Linked(s.ID):
+		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
+	case r.m.Now() >= j.deadline:
+		r.expire(j) // a far write, above all, is never proposed late
+	default:
+		return true
+	}
+	return false
+}
+
+// propose replicates the job as a command, and calls ended once that is applied or given up.
+func (r *Router) propose(j *job, s *shard.Shard, ended func(committed bool)) {
+	j.out = true
+	s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), func(result shard.Result) {
+		ended(result.Response.GetCommit() != nil)
+		r.applied(j, s, result)
+	})
+}
+
+func command(j *job, otherDeposed bool) *shardpb.Command {
+	switch body := j.GetRequest().GetBody().(type) {
+	case *pb.Request_Commit:
+		return &shardpb.Command{Body: &shardpb.Command_Commit{Commit: body.Commit}}
+	case *pb.Request_CreateTenant:
+		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
+		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
+	case *pb.Request_Resolve:
+		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}
+	default:
+		return &shardpb.Command{Body: &shardpb.Command_Move{Move: j.GetMove()}}
+	}
+}
+
+func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
+	if j.Question == nil {
+		return
+	}
+	switch e := result.Response.GetError(); {
+	case result.Elsewhere:
+		j.out = false
+		r.advance(j)
+	case result.Term == 0 && (!e.OutcomeUnknown || j.repeatable() && j.source == client):
+		// It was not applied here, or not yet: the shard has another leader.
+		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
+		r.later(j, e)
+	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
+		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, j.deadline, func(delivered bool) {
+			if delivered {
+				r.acknowledge(j, result)
+			} else {
+				r.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
+					r.region.Name(), r.region.Other().Name()))
+			}
+		})
+	default:
+		r.acknowledge(j, result)
+	}
+}
+
+// acknowledge checks the lease again. The process may have been paused since the first check, for
+// long enough that the region was taken over; the write is then stranded, and must not be confirmed.
+// Even a refusal is withheld, since it was judged on records that another region may since have changed.
+func (r *Router) acknowledge(j *job, result shard.Result) {
+	if result.Term != 0 && !r.Lease.Holds(result.Term.Tolerates(r.region)) {
+		e := r.errFenced()
+		e.OutcomeUnknown = result.Response.GetError() == nil
+		r.refuse(j, e)
+		return
+	}
+	r.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
+}
+
+func (r *Router) errFenced() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", r.region.Name(), r.region.Other().Name())
+}

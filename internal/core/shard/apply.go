@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// change is one batch of commands being applied to a shard.
+type change struct {
+	source
+	shard   *Shard
+	staging *staging
+	state   *shardpb.State
+	account *ownership.Account
+	tenants *tenants
+	here    pb.Region
+	realm   realm
+
+	// Of the command being applied.
+	unixMs  int64
+	awaited bool // this copy proposed it, so its response is worth building
+
+	restated    bool // the state changed, beyond the ends of the logs
+	interrupted bool // the records were, at some point, unfit to show
+	drafts      []*tenant
+	replaced    []replaced
+	appended    [][]byte
+	results     []result
+	scratch     []byte
+}
+
+type result struct {
+	id uint64
+	Result
+}
+
+func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
+	staging := stage(b)
+	c := &change{source: *s.source(staging), shard: s, staging: staging, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+	c.realm = s.realm(s.behind.Load())
+	for _, e := range entries {
+		switch {
+		case e.Restart != nil:
+			c.restart(*e.Restart)
+		case e.Branch != 0:
+			c.restart(replica.Restart{Nonce: e.Branch})
+		default:
+			c.command(e.Data)
+		}
+		c.interrupted = c.interrupted || !c.account.Readable()
+		c.announceRestart()
+	}
+	c.finish()
+	c.check(staging.close())
+	c.uncache()
+	if c.err != nil {
+		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
+	}
+	s.applied = c
+	s.publishAhead(c.restated, c.interrupted)
+	return nil
+}
+
+func (s *Shard) Applied() {
+	c := s.applied
+	s.applied = nil
+	c.recache()
+	for _, t := range c.drafts {
+		t.behind.Store(t.ahead.Load())
+	}
+	s.behind.Store(s.ahead.Load())
+	s.observer.Applied(s, c.appended)
+	for _, r := range c.results {
+		if done := s.pending[r.id]; done != nil {
+			delete(s.pending, r.id)
+			done(r.Result)
+		}
+	}
+}
+
+func (c *change) command(data []byte) {
+	var command shardpb.Command
+	if c.check(command.UnmarshalVTUnsafe(data)); c.err != nil {
+		return
+	}
+	c.unixMs = command.UnixMs
+	_, c.awaited = c.shard.pending[command.Id]
+	r := c.execute(&command)
+	if c.awaited {
+		r.Term = ownership.Term(c.account.Term)
+		c.results = append(c.results, result{command.Id, r})
+	}
+}
+
+func (c *change) execute(command *shardpb.Command) Result {
+	switch body := command.Body.(type) {
+	case *shardpb.Command_Commit:
+		return c.commit(body.Commit, command.Fingerprint)
+	case *shardpb.Command_Batch:
+		return c.receive(body.Batch)
+	case *shardpb.Command_Create:
+		return c.create(body.Create)
+	case *shardpb.Command_Move:
+		return c.move(body.Move)
+	case *shardpb.Command_Resolve:
+		return c.resolve(body.Resolve)
+	case *shardpb.Command_Salvage:
+		return c.salvage(body.Salvage)
+	case *shardpb.Command_Seed:
+		return c.seed(body.Seed)
+	case *shardpb.Command_Tick:
+		c.tick(body.Tick)
+	case *shardpb.Command_Dictionary:
+		c.useDictionary(body.Dictionary)
+	case *shardpb.Command_Meet:
+		c.meet(body.Meet)
+	case *shardpb.Command_Vouch:
+		c.vouch(body.Vouch)
+	case *shardpb.Command_Takeover:
+		c.takeOverRegion(body.Takeover)
+	case *shardpb.Command_UndoStep:
+		c.undoStep()
+	default:
+		c.check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
+	}
+	return Result{}
+}
+
+// finish stores what was changed in memory, once for the whole batch.
+func (c *change) finish() {
+	for _, t := range c.drafts {
+		if key := c.named(tableTenants, t.name); t.draft.exists() {
+			c.scratch = t.draft.appendTo(c.scratch[:0])
+			c.set(key, c.scratch)
+		} else {
+			c.delete(key)
+		}
+		c.tenants.add(t.name, t.ahead.Load(), c.here, -1)
+		c.tenants.add(t.name, t.draft, c.here, 1)
+		t.ahead.Store(t.draft)
+		t.draft = nil
+	}
+	if c.restated {
+		c.set(c.start(tableState, 0), codec.Encode(c.state))
+	}
+}
+
+// edit returns a tenant's row, to be changed.
+func (c *change) edit(name string) *row {
+	t := c.tenants.find(name)
+	if t == nil {
+		t = c.tenants.insert(name, absent)
+	}
+	if t.draft == nil {
+		draft := *t.ahead.Load()
+		t.draft = &draft
+		c.drafts = append(c.drafts, t)
+	}
+	return t.draft
+}
+
+func (c *change) set(key, value []byte)         { c.staging.add(key, value, false) }
+func (c *change) delete(key []byte)             { c.staging.add(key, nil, true) }
+func (c *change) deleteRange(start, end []byte) { c.check(c.staging.deleteRange(start, end)) }
+
+// Unwritable returns why a shard takes no writes, or nil if it does.
+func Unwritable(a *ownership.Account) *pb.Error {
+	switch {
+	case a.Writable():
+		return nil
+	case a.Halted:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard has halted in %s; an operator should read `homeport status`", a.Region.Name())
+	case a.Phase == ownership.Phase_PHASE_SOUND && a.Waiting:
+		return pb.Errorf(pb.Code_CODE_FENCED, "%s restarted and waits for %s to confirm it; use %[2]s, or try again", a.Region.Name(), a.Region.Other().Name())
+	default:
+		return pb.Errorf(pb.Code_CODE_FENCED, "%s was taken over and is rejoining; use %s", a.Region.Name(), a.Region.Other().Name())
+	}
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// commit judges a client's write: first its key, then the owner, the epoch and the conditions.
+// Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
+// check and the write can matter, because there is no such gap.
+func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
+	if e := Unwritable(c.account); e != nil {
+		return refused(e)
+	}
+	if first := c.findReceipt(r.Tenant, r.IdempotencyKey); first != nil {
+		if first.fingerprint != fingerprint {
+			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
+		}
+		return c.answer(r.Tenant, first)
+	}
+	if c.tenants.authority(r.Tenant).owner != c.here {
+		return Result{Elsewhere: true}
+	}
+	t := c.tenants.current(r.Tenant)
+	if !t.exists() {
+		return refused(noSuchTenant(r.Tenant))
+	}
+	if r.Epoch != 0 && r.Epoch != t.epoch {
+		return refused(StaleEpoch(r.Epoch, t.epoch, t.owner))
+	}
+	if _, missing := c.unsent(r.Ops); missing {
+		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
+	}
+	before, e := c.overwritten(r.Tenant, r.Ops)
+	if e != nil {
+		return refused(e)
+	}
+	for i, op := range r.Ops {
+		if e := c.unmet(op, before[i]); e != nil {
+			return refused(e)
+		}
+		op.IfMatch, op.IfAbsent = "", false
+	}
+	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before)
+	t = c.tenants.current(r.Tenant)
+	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
+}
+
+// overwritten returns the stored records that the operations would replace.
+func (c *change) overwritten(tenant string, ops []*pb.Op) ([][]byte, *pb.Error) {
+	before, size := make([][]byte, len(ops)), 0
+	for i, op := range ops {
+		before[i] = c.storedRecord(tenant, op.Key)
+		if size += packing.Size(parseRecord(before[i]).packed); size > limits.OverwrittenBytes {
+			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
+		}
+	}
+	return before, nil
+}
+
+func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
+	r := parseRecord(stored)
+	switch {
+	case op.IfAbsent && stored != nil:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q already exists", op.Key)
+	case op.IfMatch != "" && stored == nil:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q does not exist", op.Key)
+	case op.IfMatch != "" && op.IfMatch != "*" && op.IfMatch != c.account.Position(r.origin, r.offset).ETag():
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q has changed; read it again and retry with its new ETag", op.Key)
+	}
+	return nil
+}
+
+// write gives an accepted write its place in the tenant's order, and keeps what undoes it.
+func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
+	t := c.tenants.current(e.Tenant)
+	e.Epoch, e.Seq = t.epoch, t.seq+1
+	undo := codec.Encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
+	c.supersedeNamesakes(e)
+	c.attachDictionaries(e)
+	offset = c.append(e)
+	c.set(c.undo(offset), undo)
+	return offset
+}
+
+func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	for _, op := range e.Ops {
+		var stored []byte
+		if len(op.Value) > 0 {
+			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(make([]byte, 0, 16+len(op.Value)))
+		}
+		c.setRecord(e.Tenant, op.Key, stored)
+	}
+	t := c.edit(e.Tenant)
+	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
+	if e.IdempotencyKey != "" {
+		c.keepReceipt(e.Tenant, e.IdempotencyKey, receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
+	}
+}
+
+func (c *change) retractWrite(e *shardpb.Entry) {
+	for i, op := range e.Ops {
+		c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
+	}
+	t := c.edit(e.Tenant)
+	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
+	if e.IdempotencyKey != "" {
+		c.dropReceipt(e.Tenant, e.IdempotencyKey)
+	}
+}
+
+func (c *change) answer(tenant string, r *receipt) (answer Result) {
+	if !c.awaited {
+		return answer
+	}
+	p := c.account.Position(r.origin, r.offset)
+	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
+		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq,
+	}}}
+	if r.origin == c.here {
+		answer.Offset = r.offset
+	}
+	return answer
+}
+
+// fingerprint tells a repeat of a write from another write under the same key. Conditions are left
+// out: a retry after a failover may rightly carry new ones.
+func fingerprint(ops []*pb.Op) (sum uint64) {
+	for _, op := range ops {
+		sum = xxh3.HashSeed(op.Value, xxh3.HashStringSeed(op.Key, sum))
+	}
+	return sum
+}
+
+func noSuchTenant(name string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q; create it with PUT /v1/tenants/%[1]s", name)
+}
+
+// StaleEpoch refuses a write that asked for an epoch other than the tenant's.
+func StaleEpoch(asked, epoch uint64, owner pb.Region) *pb.Error {
+	e := pb.Errorf(pb.Code_CODE_STALE_EPOCH, "the tenant is owned by %s under epoch %d, not %d; read it again before you write", owner.Name(), epoch, asked)
+	e.Epoch, e.Owner = epoch, owner
+	return e
+}

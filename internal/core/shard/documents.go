@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// From the leader's proposal on, a document is packed wherever a shard keeps or sends it, and both
+// regions keep the same bytes. So each must have the other's dictionaries. A dictionary rides in the
+// first entry of the outbox that needs it, is stored whether or not that entry is stranded, and is
+// never dropped. Salvage alone can arrive without the entries before it, and so is sent unpacked.
+
+// sentDictionaries is how many a shard remembers having sent. To send one again is harmless.
+const sentDictionaries = 8
+
+// pack returns a commit as a command. The request is left as it is, since it may yet go elsewhere.
+func (s *Shard) pack(r *pb.CommitRequest) (packed *pb.CommitRequest) {
+	d, _ := s.source(s.group.Store()).dictionary(packing.ID(s.state.Dictionary)) // without one, documents stay plain
+	packed = &pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
+	ops := make([]pb.Op, len(r.Ops))
+	for i, op := range r.Ops {
+		ops[i] = pb.Op{Key: op.Key, Value: packing.Pack(d, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		packed.Ops[i] = &ops[i]
+		s.sample(op.Value, d)
+	}
+	return packed
+}
+
+// dictionary returns nil for an ID of zero.
+func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
+	if id == 0 {
+		return nil, nil
+	}
+	if d, ok := s.dictionaries.Load(id); ok {
+		return d.(*packing.Dictionary), nil
+	}
+	d, err := packing.Parse(s.get(s.dictionaryKey(id)))
+	if err != nil {
+		return nil, fmt.Errorf("dictionary %08x: %w", id, err)
+	}
+	s.dictionaries.Store(id, d)
+	return d, nil
+}
+
+// unpack returns a document in memory of its own.
+func (s *source) unpack(packed []byte) []byte {
+	d, err := s.dictionary(packing.Needs(packed))
+	s.check(err)
+	document, err := packing.Unpack(d, packed)
+	s.check(err)
+	return document
+}
+
+// loosen makes an entry readable without any dictionary.
+func (s *source) loosen(e *shardpb.Entry) {
+	e.Dictionaries = nil
+	for _, op := range e.Ops {
+		op.Value = packing.Pack(nil, s.unpack(op.Value))
+	}
+	for i, stored := range e.Undo.GetBefore() {
+		if r := parseRecord(stored); len(stored) > 0 {
+			r.packed = packing.Pack(nil, s.unpack(r.packed))
+			e.Undo.Before[i] = r.appendTo(nil)
+		}
+	}
+}
+
+// unsent returns the dictionaries that the operations need and the outbox has not carried. One is
+// missing if a re-seed came between packing a commit and applying it.
+func (c *change) unsent(ops []*pb.Op) (dictionaries [][]byte, missing bool) {
+	seen := slices.Clip(c.state.SentDictionaries)
+	for _, op := range ops {
+		if id := packing.Needs(op.Value); id != 0 && !slices.Contains(seen, uint32(id)) {
+			stored := c.get(c.dictionaryKey(id))
+			dictionaries, seen, missing = append(dictionaries, stored), append(seen, uint32(id)), missing || stored == nil
+		}
+	}
+	return dictionaries, missing
+}
+
+// attachDictionaries gives an entry of the outbox those that it is the first to need.
+func (c *change) attachDictionaries(e *shardpb.Entry) {
+	e.Dictionaries, _ = c.unsent(e.Ops)
+	for _, stored := range e.Dictionaries {
+		sent := append(c.state.SentDictionaries, uint32(packing.IDOf(stored)))
+		c.state.SentDictionaries, c.restated = sent[max(0, len(sent)-sentDictionaries):], true
+	}
+}
+
+// keepDictionary stores one, and reports false if another already has its name.
+func (c *change) keepDictionary(stored []byte) bool {
+	key := c.dictionaryKey(packing.IDOf(stored))
+	if held := c.get(key); held != nil {
+		return bytes.Equal(held, stored)
+	}
+	c.set(key, stored)
+	return true
+}
+
+// useDictionary has the shard's leaders pack with a new one.
+func (c *change) useDictionary(stored []byte) {
+	if c.account.Writable() && c.keepDictionary(stored) {
+		c.state.Dictionary, c.restated = uint32(packing.IDOf(stored)), true
+	}
+}

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"strings"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// append adds an entry to the outbox and enacts it. It is the only way into the outbox.
+func (c *change) append(e *shardpb.Entry) (offset uint64) {
+	e.UnixMs = c.unixMs
+	if c.spanEnded() {
+		e.Incarnation, e.Term = c.account.Incarnation, c.account.Term
+	}
+	raw := codec.Encode(e)
+	offset = c.extend(c.here, e, raw)
+	c.enact(c.here, offset, e)
+	if c.shard.status.Leading {
+		c.appended = append(c.appended, raw)
+	}
+	return offset
+}
+
+// spanEnded reports whether the outbox's next entry begins a span.
+func (c *change) spanEnded() bool {
+	head := c.account.Outbox.Head()
+	return head.Incarnation != c.account.Incarnation || head.Term != c.account.Term
+}
+
+// extend stores an entry at the end of a log.
+func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset uint64) {
+	log := c.account.Log(origin)
+	log.End++
+	if e.Incarnation != 0 {
+		log.Spans = append(log.Spans, &ownership.Span{First: log.End, Incarnation: e.Incarnation, Term: e.Term})
+		c.restated = true
+	}
+	c.set(c.entry(origin, log.End), raw)
+	if c.shard.status.Leading {
+		c.shard.logged += uint64(len(raw))
+	}
+	return log.End
+}
+
+// enact gives an entry its effect, the same in the region that wrote it and in the other.
+func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	switch e.Kind {
+	case shardpb.Kind_KIND_WRITE:
+		c.enactWrite(origin, offset, e)
+	case shardpb.Kind_KIND_TAKEOVER:
+		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
+			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTenants(e.Handovers), UnixMs: e.UnixMs,
+		})
+		c.recordLoss(e)
+		c.restated = true
+	case shardpb.Kind_KIND_REJOIN:
+		c.recordLoss(e)
+	}
+	for _, h := range e.Handovers {
+		c.enactHandover(origin, offset, e, h)
+	}
+	for _, r := range e.Resolutions {
+		c.restate(r.Item, r.State, r.Actor, e.UnixMs)
+	}
+}
+
+// retract is the inverse of enact, for the newest entry of the outbox that is still in effect.
+func (c *change) retract(e *shardpb.Entry) {
+	switch e.Kind {
+	case shardpb.Kind_KIND_WRITE:
+		c.retractWrite(e)
+	case shardpb.Kind_KIND_TAKEOVER:
+		c.forgetTakeover(e.Term)
+	}
+	for _, h := range e.Handovers {
+		c.retractHandover(h)
+	}
+	for _, r := range e.Resolutions {
+		c.restate(r.Item, pb.StrandedState_STRANDED_STATE_OPEN, "", 0)
+	}
+}
+
+func kindName(k shardpb.Kind) string { return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_")) }

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// FuzzStoredValue reads any bytes as each of the values that are not protobuf. A re-seed brings them
+// over the link.
+func FuzzStoredValue(f *testing.F) {
+	f.Add([]byte("\x01\x02\x01\x01\x03\x04\x05\x06\x07\x08\x09\x0a"))
+	f.Fuzz(func(_ *testing.T, b []byte) {
+		parseRecord(b)
+		parseRow(b)
+		parseReceipt(b)
+		(&sieve{}).addKey(b)
+	})
+}
+
+// FuzzEntry gives an inbox any bytes as its next entry, and reads all that may show it. It may halt
+// the shard, but a panic would come again in every copy, at every restart.
+func FuzzEntry(f *testing.F) {
+	write := &shardpb.Entry{Tenant: "acme", Epoch: 1, Seq: 1, IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
+	move := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{{Tenant: "acme", Owner: pb.West, Epoch: 2, WasEpoch: 1}}}
+	for _, e := range []*shardpb.Entry{write, move} {
+		f.Add(codec.Encode(e), false)
+		f.Add(codec.Encode(e), true)
+	}
+	f.Fuzz(func(t *testing.T, entry []byte, stranded bool) {
+		east, west := twins(t)
+		b := NewBatch(east.Account(), east.Account().Outbox.End+1, [][]byte{entry})
+		if stranded {
+			west.takeOver()
+			b.Term, b.StrandedBy = west.Account().Term, west.Account().Term
+		}
+		west.receive(b)
+		for _, request := range []*pb.Request{
+			{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme"}}},
+			{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East}}},
+			{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{}}},
+			{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}},
+			{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}},
+			{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}},
+		} {
+			west.Read(request)
+		}
+	})
+}

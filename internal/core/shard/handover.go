@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	epochsRemembered = 32
+	ordersRemembered = 64
+)
+
+// create makes a tenant, if this region owns the unborn.
+func (c *change) create(r *shardpb.Create) Result {
+	if e := Unwritable(c.account); e != nil {
+		return refused(e)
+	}
+	created := !c.tenants.current(r.Tenant).exists()
+	if created {
+		if c.tenants.current(unborn).owner != c.here {
+			return Result{Elsewhere: true}
+		}
+		owner := r.Home
+		if r.OtherDeposed || c.account.CutOpen() {
+			owner = c.here
+		}
+		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
+		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+2*uint64(len(c.state.Takeovers)), owner)
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Handovers: []*shardpb.Handover{
+			{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch},
+		}})
+	}
+	t := c.tenants.current(r.Tenant)
+	if r.Home != t.home && r.Home != t.firstHome {
+		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
+	}
+	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{
+		CreateTenant: &pb.CreateTenantResponse{Tenant: t.describe(r.Tenant), Created: created},
+	}}}
+	if t.owner != c.here && t.lastOrigin == c.here {
+		answer.Offset = t.lastOffset // its owner cannot write it before it has heard of it
+	}
+	return answer
+}
+
+// move hands tenants over in one entry. This region stops writing them as the entry is applied, and
+// the other starts when its inbox reaches the entry, after every write that came before.
+func (c *change) move(m *shardpb.Move) Result {
+	if e := Unwritable(c.account); e != nil {
+		return refused(e)
+	}
+	if i := slices.IndexFunc(c.state.Orders, func(o *shardpb.OrderRecord) bool { return o.Order == m.Order }); i >= 0 && !m.DryRun {
+		return Result{Tenants: c.state.Orders[i].Tenants, Offset: c.state.Orders[i].Offset}
+	}
+	if c.account.CutOpen() && m.To != c.here {
+		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
+	}
+	handovers, e := c.plan(m)
+	if e != nil {
+		return refused(e)
+	}
+	done := Result{Tenants: countTenants(handovers)}
+	if !m.Failback {
+		done.Tenants = uint64(len(m.Tenants))
+	}
+	if m.DryRun || len(handovers) == 0 {
+		return done
+	}
+	if offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
+		done.Offset = offset
+	}
+	c.state.Orders = lastOf(append(c.state.Orders, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset}), ordersRemembered)
+	c.restated = true
+	return done
+}
+
+func (c *change) plan(m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
+	names := slices.Compact(slices.Sorted(slices.Values(m.Tenants)))
+	if m.Failback {
+		names = c.tenants.names()
+	}
+	for _, name := range names {
+		switch t := c.tenants.current(name); {
+		case m.Failback && (t.home != m.To || t.owner != c.here):
+		case !t.exists():
+			return nil, noSuchTenant(name)
+		case t.owner == m.To && t.home == m.To:
+		case t.owner != c.here:
+			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q is owned by %s; ask that region to move it", name, t.owner.Name())
+		case t.owner == m.To:
+			handovers = append(handovers, t.handOver(name, m.To, m.To, t.epoch))
+		default:
+			handovers = append(handovers, t.handOver(name, m.To, m.To, ownership.NextEpoch(t.epoch, m.To)))
+		}
+	}
+	return handovers, nil
+}
+
+func (r *row) handOver(name string, home, owner pb.Region, epoch uint64) *shardpb.Handover {
+	return &shardpb.Handover{Tenant: name, Home: home, Owner: owner, Epoch: epoch, WasHome: r.home, WasOwner: r.owner, WasEpoch: r.epoch}
+}
+
+func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry, h *shardpb.Handover) {
+	t := c.edit(h.Tenant)
+	if h.WasEpoch == 0 {
+		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
+	}
+	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
+	if h.Epoch != h.WasEpoch {
+		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
+		c.setHistory(h.Tenant, lastOf(append(c.history(h.Tenant), change), epochsRemembered))
+	}
+}
+
+func (c *change) retractHandover(h *shardpb.Handover) {
+	t := c.edit(h.Tenant)
+	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
+	c.setHistory(h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
+}
+
+func (s *source) history(tenant string) []*pb.EpochChange {
+	var t pb.Tenant
+	s.load(s.named(tableHistory, tenant), &t)
+	return t.History
+}
+
+func (c *change) setHistory(tenant string, history []*pb.EpochChange) {
+	c.set(c.named(tableHistory, tenant), codec.Encode(&pb.Tenant{History: history}))
+}
+
+func countTenants(handovers []*shardpb.Handover) (n uint64) {
+	for _, h := range handovers {
+		if h.Tenant != unborn {
+			n++
+		}
+	}
+	return n
+}
+
+func lastOf[T any](s []T, n int) []T { return s[max(0, len(s)-n):] }

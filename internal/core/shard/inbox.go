@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// receive applies a batch of the other region's log. The inbox's position is the key of its last
+// entry, so position and data are one commit, and a batch sent twice is refused the second time.
+func (c *change) receive(b *shardpb.Batch) Result {
+	a := c.account
+	switch {
+	case b.Origin != c.here.Other():
+		return refusedBatch("it is in this region's own name")
+	case b.Term != a.Term:
+		return refusedBatch("it is of another term")
+	case !a.Readable() || a.Halted:
+		return refusedBatch("the inbox is closed")
+	case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:
+		return refusedBatch("it does not follow the inbox's last entry")
+	}
+	var filed filing
+	wasOpen := a.CutOpen()
+	for _, raw := range b.Entries {
+		e := &shardpb.Entry{}
+		if fault := c.misfit(b, raw, e); fault != nil {
+			c.halt(fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
+			return refusedBatch("the shard has halted")
+		}
+		offset := c.extend(b.Origin, e, raw)
+		if b.StrandedBy != 0 {
+			c.fileReceived(&filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
+		} else {
+			c.enact(b.Origin, offset, e)
+		}
+	}
+	c.settle(&filed)
+	if wasOpen && !a.CutOpen() {
+		c.settleEarlierTerms()
+	}
+	return Result{}
+}
+
+func refusedBatch(why string) Result {
+	return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "a batch was refused: %s", why))
+}
+
+// misfit decodes an entry, keeps its dictionaries, and says why it cannot come next in its tenants' order. Offsets already
+// guarantee that it can, so a misfit is a bug or damage, and applying it would spread that.
+func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
+	if err := e.UnmarshalVTUnsafe(raw); err != nil {
+		return err
+	}
+	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_SALVAGE {
+		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
+	}
+	for _, dictionary := range e.Dictionaries {
+		if !c.keepDictionary(dictionary) {
+			return fmt.Errorf("it brings a dictionary, and another here has the same name")
+		}
+	}
+	if b.StrandedBy != 0 {
+		return nil
+	}
+	if t := c.tenants.current(e.Tenant); e.Kind == shardpb.Kind_KIND_WRITE && (t.owner != b.Origin || e.Epoch != t.epoch || e.Seq != t.seq+1) {
+		return fmt.Errorf("it writes tenant %q at epoch %d, seq %d, but here %s owns it at epoch %d, seq %d",
+			e.Tenant, e.Epoch, e.Seq, t.owner.Name(), t.epoch, t.seq)
+	}
+	for _, h := range e.Handovers {
+		if t := c.tenants.current(h.Tenant); h.WasEpoch != t.epoch {
+			return fmt.Errorf("it hands tenant %q over from epoch %d, but here it is at epoch %d", h.Tenant, h.WasEpoch, t.epoch)
+		}
+	}
+	return nil
+}
+
+func (c *change) halt(alarm string) {
+	c.account.Halted, c.state.Alarm, c.restated = true, alarm, true
+	c.shard.m.Log().Error("shard halted", "shard", c.shard.ID, "alarm", alarm)
+}

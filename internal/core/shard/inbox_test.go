@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// lone is a shard of one copy, with no mirror to keep from it what it must refuse by itself.
+type lone struct {
+	*Shard
+	t     *testing.T
+	world *sim.World
+}
+
+type unobserved struct{}
+
+func (unobserved) Applied(*Shard, [][]byte) {}
+func (unobserved) Changed(*Shard)           {}
+func (unobserved) Closed(*Shard)            {}
+
+func startLone(t *testing.T, region pb.Region) *lone {
+	l := &lone{t: t, world: sim.NewWorld(uint64(region))}
+	at := machine.Peer{Site: machine.Site(region), Address: "a"}
+	m := l.world.Start("a", at, 0)
+	host, err := replica.Open(m, replica.Config{
+		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: 1 << 20,
+		Resolve: func(string) (machine.Peer, bool) { return at, true },
+		NewStateMachine: func(g *replica.Group) replica.StateMachine {
+			l.Shard = New(m, g, unobserved{}, NewCache(1<<20))
+			return l.Shard
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { host.Close() })
+	host.Place(0, []string{"a"})
+	l.world.Run(3 * time.Second)
+	l.do(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: l.Account().Incarnation}}})
+	return l
+}
+
+func (l *lone) do(c *shardpb.Command) (response *pb.Response) {
+	done := false
+	l.Propose(c, func(r Result) { response, done = r.Response, true })
+	if !l.world.RunUntil(time.Second, func() bool { return done }) {
+		l.t.Fatalf("%v was never applied", c)
+	}
+	return response
+}
+
+func (l *lone) write(key string) (seq uint64) {
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: key, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
+	return l.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}}).GetCommit().GetSeq()
+}
+
+func (l *lone) receive(b *shardpb.Batch) *pb.Error {
+	return l.do(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: b}}).GetError()
+}
+
+func (l *lone) takeOver() {
+	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(2, l.region))}}})
+}
+
+// twins returns shards that both know of a tenant that East owns.
+func twins(t *testing.T) (east, west *lone) {
+	east, west = startLone(t, pb.East), startLone(t, pb.West)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
+	if e := west.receive(east.ReadBatch(1, 1<<20)); e != nil {
+		t.Fatal(e)
+	}
+	return east, west
+}
+
+func (l *lone) nextBatch() *shardpb.Batch {
+	l.write("")
+	return l.ReadBatch(l.Account().Outbox.End, 1<<20)
+}
+
+// refuses demands that a batch changes nothing, and does not halt the shard either.
+func (l *lone) refuses(what string, b *shardpb.Batch) {
+	l.t.Helper()
+	end := l.Account().Inbox.End
+	if e := l.receive(b); e == nil || l.Account().Inbox.End != end || l.Account().Halted {
+		l.t.Fatalf("%s was answered %v, and left %v", what, e, l.Account())
+	}
+}
+
+func TestTheInboxTakesOnlyTheNextBatch(t *testing.T) {
+	east, west := twins(t)
+	first, second := east.nextBatch(), east.nextBatch()
+	east.refuses("a batch in its own name", first)
+	west.refuses("a batch after a gap", second)
+	forked := first.CloneVT()
+	forked.Follows++
+	west.refuses("a batch of another incarnation", forked)
+	for _, b := range []*shardpb.Batch{first, second} {
+		if e := west.receive(b); e != nil {
+			t.Fatal(e)
+		}
+		west.refuses("a repeat", b)
+	}
+}
+
+func TestATakeoverClosesTheInboxToWhatWasOnItsWay(t *testing.T) {
+	east, west := twins(t)
+	late := east.nextBatch()
+	west.takeOver()
+	west.refuses("a batch of the old term", late)
+}
+
+// The other region may yet bring the stranded first attempt of a write that was retried here.
+func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
+	_, west := twins(t)
+	west.takeOver()
+	first := west.write("key")
+	for range 24 {
+		west.do(west.Tick(&shardpb.Tick{Term: west.Account().Term, ElapsedMs: uint64(time.Hour.Milliseconds())}, 1))
+	}
+	if again := west.write("key"); first != 1 || again != 1 {
+		t.Fatalf("a write got seq %d, and its repeat a day later %d", first, again)
+	}
+}

@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/core/packing"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// keys builds a shard's keys: its prefix, a table, and what that table is keyed by. Nothing after
+// the prefix says which region stores the key, so one region's snapshot can seed the other.
+type keys []byte
+
+type table byte
+
+const (
+	tableDictionaries table = 'd' // ID: dictionary
+	tableHistory      table = 'h' // tenant: its latest epochs
+	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
+	tableLog          table = 'l' // origin, offset: Entry
+	tableRecords      table = 'r' // tenant, 0, key: record
+	tableState        table = 's' // State
+	tableTenants      table = 't' // tenant: row
+	tableUndo         table = 'u' // offset in the outbox: Undo
+	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
+	tableLedger       table = 'x' // itemName: Item
+)
+
+func (k keys) start(t table, room int) []byte {
+	return append(append(make([]byte, 0, len(k)+1+room), k...), byte(t))
+}
+
+func (k keys) table(t table) (start, end []byte) { return k.start(t, 0), k.start(t+1, 0) }
+func (k keys) named(t table, name string) []byte { return append(k.start(t, len(name)), name...) }
+
+// rest strips the prefix and the table.
+func (k keys) rest(key []byte) []byte { return key[len(k)+1:] }
+
+func (k keys) record(tenant, key string) []byte {
+	b := append(k.start(tableRecords, len(tenant)+1+len(key)), tenant...)
+	return append(append(b, 0), key...)
+}
+
+func (k keys) entry(origin pb.Region, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(k.start(tableLog, 9), byte(origin)), offset)
+}
+
+func (k keys) undo(offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(k.start(tableUndo, 8), offset)
+}
+
+func (k keys) dictionaryKey(id packing.ID) []byte {
+	return binary.BigEndian.AppendUint32(k.start(tableDictionaries, 4), uint32(id))
+}
+
+// offsetOf reads the offset that ends an entry's key.
+func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func (k keys) receipt(generation uint32, h keyHash) []byte {
+	return append(binary.BigEndian.AppendUint32(k.start(tableReceipts, 4+len(h)), generation), h[:]...)
+}
+
+func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
+func (k keys) item(name []byte) []byte    { return append(k.start(tableLedger, len(name)), name...) }
+
+// keyHash stands for a tenant's idempotency key. It is cryptographic because tenants choose the keys.
+type keyHash [12]byte
+
+func hashKey(tenant, key string) keyHash {
+	var buffer [128]byte
+	sum := sha256.Sum256(append(append(append(buffer[:0], tenant...), 0), key...))
+	return keyHash(sum[:len(keyHash{})])
+}
+
+// past returns a key after every key that is the given one followed by text.
+func past(prefix []byte) []byte { return append(prefix[:len(prefix):len(prefix)], 0xff) }
+
+// justPast returns the very next key.
+func justPast(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// record is a stored document, with the write that put it.
+type record struct {
+	origin     pb.Region
+	offset     uint64
+	epoch, seq uint64
+	packed     []byte
+}
+
+func (r record) appendTo(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(r.origin)), r.offset)
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.packed...)
+}
+
+// parseRecord reads what appendTo wrote; nothing at all is a record with no document.
+func parseRecord(b []byte) (r record) {
+	if len(b) > 0 {
+		r.origin = pb.Region(b[0])
+		r.packed = uvarints(b[1:], &r.offset, &r.epoch, &r.seq)
+	}
+	return r
+}
+
+// uvarints reads numbers from the front of b and returns the rest, or nil if b is too short.
+func uvarints(b []byte, numbers ...*uint64) []byte {
+	for _, number := range numbers {
+		var n int
+		if *number, n = binary.Uvarint(b); n <= 0 {
+			return nil
+		}
+		b = b[n:]
+	}
+	return b
+}

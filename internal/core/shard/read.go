@@ -1,0 +1,252 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/packing"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Answer says how much weight a copy's response to a read has.
+type Answer int
+
+const (
+	// Final is for the client.
+	Final Answer = iota
+	// Early is for the client only if it will wait no longer: the copy lacks the entry that was asked for.
+	Early
+	// Doubtful is for the client only if the leader cannot be asked: the copy may just be behind.
+	Doubtful
+	// Unfit is a refusal; another copy, or this one later, may do better.
+	Unfit
+)
+
+// reading is one read of a shard, off the loop.
+type reading struct {
+	source
+	shard *Shard
+	// view is no newer than anything that the store shows.
+	view   *view
+	answer Answer
+}
+
+// look runs a read, and reports whether the store answered it without error.
+func (s *Shard) look(read func(*reading)) bool {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	r := reading{source: *s.source(s.group.Store()), shard: s, view: s.behind.Load()}
+	if !r.view.ready {
+		return false
+	}
+	if read(&r); r.err != nil {
+		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
+	}
+	return r.err == nil
+}
+
+// Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
+func (s *Shard) Read(request *pb.Request) (response *pb.Response, answer Answer) {
+	s.requests.Add(1)
+	ok := s.look(func(r *reading) {
+		if r.view.readable() {
+			response = r.serve(request)
+			answer = r.answer
+		}
+		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
+			response, answer = unreadable(now.Account).Response(), Unfit
+		}
+	})
+	if !ok {
+		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID).Response(), Unfit
+	}
+	return response, answer
+}
+
+// unreadable says why a shard shows nothing.
+func unreadable(a *ownership.Account) *pb.Error {
+	if a.Readable() {
+		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the shard changed during the read; try again")
+	}
+	return Unwritable(a)
+}
+
+func (r *reading) serve(request *pb.Request) *pb.Response {
+	switch body := request.Body.(type) {
+	case *pb.Request_Get:
+		return r.getRecord(body.Get)
+	case *pb.Request_List:
+		return r.listRecords(body.List)
+	case *pb.Request_GetTenant:
+		return r.getTenant(body.GetTenant)
+	case *pb.Request_ReadLog:
+		return r.readLog(body.ReadLog)
+	case *pb.Request_ListTenants:
+		return r.listTenants(body.ListTenants)
+	case *pb.Request_ListStranded:
+		return r.listStranded(body.ListStranded)
+	case *pb.Request_ListTakeovers:
+		return r.listTakeovers()
+	case *pb.Request_Digest:
+		return r.digest(body.Digest.Shard != nil)
+	default:
+		return pb.Errorf(pb.Code_CODE_INVALID, "that is not a read of a shard").Response()
+	}
+}
+
+// admit returns a tenant, and a row of it that the store has reached, once the token is satisfied.
+func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
+	if token != "" {
+		if e := r.await(name, token); e != nil {
+			return nil, nil, e
+		}
+	}
+	if t := r.shard.tenants.find(name); t != nil {
+		if reached := t.behind.Load(); reached.exists() {
+			return t, reached, nil
+		}
+	}
+	r.doubt()
+	return nil, nil, noSuchTenant(name)
+}
+
+func (r *reading) doubt() {
+	if !r.view.leading {
+		r.answer = Doubtful
+	}
+}
+
+func (r *reading) await(tenant, token string) *pb.Error {
+	p, ok := ownership.ParseToken(tenant, token)
+	if !ok {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the token is damaged, or is not of tenant %q; send it exactly as it was given", tenant)
+	}
+	switch r.view.Fate(p) {
+	case ownership.NotYet:
+		r.answer = Early
+		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the token's write has not reached this copy in %s; try again, read in %s, or read without the token",
+			r.view.Region.Name(), p.Origin.Name())
+	case ownership.Stranded:
+		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
+	case ownership.Lost:
+		return LostToken()
+	default:
+		return nil
+	}
+}
+
+// LostToken is the answer to a token whose write is gone.
+func LostToken() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/takeovers")
+}
+
+// StrangeToken reports whether a read waits for an incarnation that this copy has never heard of,
+// and of which region's log.
+func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
+	v := s.behind.Load()
+	p, ok := ownership.ParseToken(request.Tenant(), request.Token())
+	return p.Origin, ok && v.readable() && v.Fate(p) == ownership.NotYet && v.Log(p.Origin).Head().Incarnation != p.Incarnation
+}
+
+// Awaits reports whether a read would still be Early. It does not touch the store.
+func (s *Shard) Awaits(request *pb.Request) bool {
+	v := s.behind.Load()
+	if !v.readable() {
+		return false
+	}
+	if log := request.GetReadLog(); log != nil {
+		return logCursor(v.Log(log.Origin), log) >= v.Log(log.Origin).End
+	}
+	p, _ := ownership.ParseToken(request.Tenant(), request.Token())
+	return v.Fate(p) == ownership.NotYet
+}
+
+// position names an entry that the store has shown, which only the view ahead is sure to know.
+func (r *reading) position(origin pb.Region, offset uint64) ownership.Position {
+	return r.shard.ahead.Load().Position(origin, offset)
+}
+
+func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
+	t, shown, e := r.admit(q.Tenant, q.After)
+	if e != nil {
+		return e.Response()
+	}
+	key := r.record(q.Tenant, q.Key)
+	stored := r.storedRecord(key, t, shown)
+	if stored == nil && t.ahead.Load() != shown {
+		// It may have been deleted since that row. Read both again, at one moment.
+		r.iterate(key, justPast(key), func(it *pebble.Iterator) {
+			stored = r.seenBy(it, key)
+			shown = parseRow(r.seenBy(it, r.named(tableTenants, q.Tenant)))
+		})
+	}
+	// A record that is older than the row has not changed since, so it is right for the row's
+	// prefix. One that is newer is right for its own.
+	rec := parseRecord(stored)
+	if rec.seq > shown.seq {
+		shown = &row{epoch: rec.epoch, seq: rec.seq, lastOrigin: rec.origin, lastOffset: rec.offset}
+	}
+	token := r.token(q.Tenant, shown)
+	if stored == nil {
+		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.epoch, Seq: shown.seq}).Response()
+	}
+	return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{
+		Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
+	}}}
+}
+
+func (r *reading) token(tenant string, shown *row) string {
+	return r.position(shown.lastOrigin, shown.lastOffset).Token(tenant)
+}
+
+func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
+	t, shown, e := r.admit(q.Tenant, q.After)
+	if e != nil {
+		return e.Response()
+	}
+	list, p := &pb.ListResponse{}, newPage(q.Limit)
+	prefix, skip := r.record(q.Tenant, q.Prefix), len(r.record(q.Tenant, ""))
+	r.iterate(prefix, past(prefix), func(it *pebble.Iterator) {
+		if t.ahead.Load() != shown {
+			// The tenant was written as the iterator opened. Only the iterator knows which row it sees.
+			shown = parseRow(r.seenBy(it, r.named(tableTenants, q.Tenant)))
+			it.SetBounds(prefix, past(prefix))
+		}
+		r.walkFrom(it, r.record(q.Tenant, q.Cursor), func(key, value []byte) bool {
+			rec := parseRecord(value)
+			if !p.take(packing.Size(rec.packed)) {
+				list.Next = string(key[skip:])
+				return false
+			}
+			list.Items = append(list.Items, &pb.Record{
+				Key: string(key[skip:]), Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
+			})
+			return true
+		})
+	})
+	list.Epoch, list.Seq, list.Token = shown.epoch, shown.seq, r.token(q.Tenant, shown)
+	return &pb.Response{Body: &pb.Response_List{List: list}}
+}
+
+// seenBy returns a key's value at the iterator's moment. It changes the iterator's bounds.
+func (r *reading) seenBy(it *pebble.Iterator, key []byte) (seen []byte) {
+	it.SetBounds(key, justPast(key))
+	r.walkFrom(it, key, func(_, value []byte) bool {
+		seen = bytes.Clone(value)
+		return false
+	})
+	return seen
+}
+
+func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
+	_, reached, e := r.admit(q.Tenant, q.After)
+	if e != nil {
+		return e.Response()
+	}
+	r.doubt() // so that whoever has just moved or written the tenant sees it
+	t := reached.describe(q.Tenant)
+	t.History = r.history(q.Tenant)
+	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
+}

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// entries returns an unbroken run of a log from first on, which is empty if first has been trimmed.
+func (r *reading) entries(origin pb.Region, first, last uint64, items, size int) (run [][]byte) {
+	p := page{items, size}
+	r.scan(r.entry(origin, first), r.entry(origin, last+1), func(key, value []byte) bool {
+		if offsetOf(key) != first+uint64(len(run)) || !p.take(len(value)) {
+			return false
+		}
+		run = append(run, bytes.Clone(value))
+		return true
+	})
+	return run
+}
+
+// ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to
+// send. It blocks, and is safe from any goroutine.
+func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
+	ok := s.look(func(r *reading) {
+		by, last := r.view.Outbox.StrandedBy(first)
+		entries := r.entries(s.region, first, last, size, size)
+		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
+			batch = NewBatch(r.view.Account, first, entries)
+			batch.StrandedBy = uint64(by)
+		}
+	})
+	if !ok {
+		return nil
+	}
+	return batch
+}
+
+// NewBatch labels a run of a shard's outbox for the link.
+func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Batch {
+	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
+}
+
+// A mark is a token whose tenant is the log.
+func parseMark(q *pb.ReadLogRequest) (ownership.Position, bool) {
+	p, ok := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark)
+	return p, ok && p.Origin == q.Origin
+}
+
+func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
+	switch {
+	case q.Mark != "":
+		p, _ := parseMark(q)
+		return p.Offset
+	case q.After != nil:
+		return *q.After
+	default:
+		return log.Trimmed
+	}
+}
+
+// strayed tells a reader whose place is no longer in the log. One whose place is there, but stranded,
+// reads on to the rejoin.
+func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
+	log, fate := r.view.Log(q.Origin), ownership.Served
+	if q.Mark != "" {
+		p, ok := parseMark(q)
+		if !ok {
+			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
+		}
+		if !log.Has(p.Incarnation, p.Offset) {
+			fate = r.view.Fate(p)
+		}
+	} else if q.Origin != r.view.Region && r.view.CutOpen() && q.GetAfter() > log.End {
+		fate = ownership.Stranded
+		r.doubt() // the rejoin may have reached other copies
+	}
+	switch fate {
+	case ownership.Stranded:
+		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
+			"take them back, and read on from that offset", r.view.Cut)
+	case ownership.Lost:
+		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
+			"read the log from its start, and the records for the rest")
+	default:
+		return nil
+	}
+}
+
+func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
+	if e := r.strayed(q); e != nil {
+		return e.Response()
+	}
+	log := r.view.Log(q.Origin)
+	after := logCursor(log, q)
+	page := &pb.ReadLogResponse{End: log.End, Mark: q.Mark}
+	if after >= log.End {
+		r.answer = Early
+		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
+	}
+	room := newPage(q.Limit)
+	for i, raw := range r.entries(q.Origin, after+1, log.End, room.items, room.bytes) {
+		e, offset := &shardpb.Entry{}, after+1+uint64(i)
+		r.check(e.UnmarshalVTUnsafe(raw))
+		for _, op := range e.Ops {
+			op.Value = r.unpack(op.Value)
+		}
+		if !room.take(e.SizeVT()) {
+			break
+		}
+		by, _ := log.StrandedBy(offset)
+		page.Items = append(page.Items, describeEntry(offset, e, by != 0))
+	}
+	if len(page.Items) == 0 {
+		if q.After == nil && q.Mark == "" {
+			r.answer = Unfit // it was trimmed just now
+		}
+		return pb.Errorf(pb.Code_CODE_TRIMMED, "the log no longer has the entries after offset %d; read it from its start, and the records for the rest", after).Response()
+	}
+	page.Mark = r.view.Position(q.Origin, after+uint64(len(page.Items))).Token(pb.LogName(q.Origin, q.Shard))
+	return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
+}
+
+func describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
+	described := &pb.LogEntry{
+		Offset: offset, Kind: kindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs,
+		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.Cut,
+	}
+	for _, h := range e.Handovers {
+		if h.Tenant != unborn {
+			described.Tenants = append(described.Tenants, &pb.Tenant{Name: h.Tenant, Home: h.Home, Owner: h.Owner, Epoch: h.Epoch})
+		}
+	}
+	return described
+}

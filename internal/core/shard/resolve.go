@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"bytes"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// resolve replays or discards an item of the ledger. Asking again for what was done writes nothing.
+func (c *change) resolve(r *shardpb.Resolve) Result {
+	if e := Unwritable(c.account); e != nil {
+		return refused(e)
+	}
+	name, tenant, _ := parseItemID(r.Request.Id)
+	if c.tenants.authority(tenant).owner != c.here {
+		return Result{Elsewhere: true}
+	}
+	item := &shardpb.Item{}
+	if !c.load(c.item(name), item) {
+		return refused(NoSuchItem())
+	}
+	switch {
+	case item.State == open && r.Request.Discard:
+		c.close(&shardpb.Resolution{Item: name, State: discarded, Actor: r.Actor})
+	case item.State == open:
+		if e := c.replay(name, item, r); e != nil {
+			return refused(e)
+		}
+	case item.State != superseded && r.Request.Discard != (item.State == discarded):
+		state := strings.ToLower(strings.TrimPrefix(item.State.String(), "STRANDED_STATE_"))
+		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "that write was already %s; to change its records, write them", state))
+	}
+	if !c.awaited {
+		return Result{}
+	}
+	item = &shardpb.Item{}
+	c.load(c.item(name), item)
+	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: c.describeItem(name, item)}}}
+}
+
+// NoSuchItem refuses an id that the ledger does not have.
+func NoSuchItem() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the ledger has no write with that id; GET /v1/stranded lists them")
+}
+
+func (c *change) close(r *shardpb.Resolution) {
+	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: []*shardpb.Resolution{r}})
+}
+
+// replay makes a stranded write again, under its own idempotency key, so that the replay and the
+// client's retry are between them applied once.
+func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
+	w := item.Write
+	if !c.tenants.current(w.Tenant).exists() {
+		return noSuchTenant(w.Tenant)
+	}
+	ownKey := "stranded:" + itemPosition(item).ETag()
+	key := w.IdempotencyKey
+	if key == "" {
+		key = ownKey
+	}
+	if first := c.findReceipt(w.Tenant, key); first != nil {
+		if first.fingerprint == w.Fingerprint {
+			c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
+			return nil
+		}
+		if !r.Request.Force {
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "its idempotency key has since been used for a different write; compare them, then discard it or force the replay")
+		}
+		key = ownKey
+	}
+	before, e := c.overwritten(w.Tenant, w.Ops)
+	if e != nil {
+		return e
+	}
+	// Documents are compared, not ETags, so that a run of stranded writes to one record replays in order.
+	for i, op := range w.Ops {
+		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(c.unpack(parseRecord(before[i]).packed), c.documentBefore(w, i))) {
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
+		}
+	}
+	c.write(&shardpb.Entry{
+		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: key, Fingerprint: w.Fingerprint,
+		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor}},
+	}, before)
+	return nil
+}

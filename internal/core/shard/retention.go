@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"math"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tick ages the shard and drops what has outlived its use. A shard's age is the sum of what its
+// leaders' monotonic clocks saw, which errs only toward keeping things, whatever the calendar does.
+func (c *change) tick(t *shardpb.Tick) {
+	a, state := c.account, c.state
+	if t.Term != a.Term || !a.Readable() {
+		return
+	}
+	c.restated = true
+	state.AgeMs += t.ElapsedMs
+	state.LagMs = t.LagMs
+	logged := t.LoggedBytes
+	if n := len(state.Milestones); n > 0 {
+		logged += state.Milestones[n-1].LoggedBytes
+	}
+	state.Milestones = append(state.Milestones, &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: logged})
+	expired := func(m *shardpb.Milestone) bool {
+		return m.AgeMs+t.RetentionMs <= state.AgeMs || logged-m.LoggedBytes > t.WindowBytes
+	}
+	for len(state.Milestones) > 1 && expired(state.Milestones[1]) {
+		state.Milestones = state.Milestones[1:]
+	}
+
+	if state.OwedBytes += t.OwedBytes; t.Delivered > a.UndoFloor {
+		state.OwedBytes = 0
+	}
+	c.raiseUndoFloor(t.Delivered)
+	if oldest := state.Milestones[0]; expired(oldest) {
+		c.trim(c.here, min(oldest.OutboxEnd, a.UndoFloor))
+		c.trim(c.here.Other(), oldest.InboxEnd)
+	}
+	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {
+		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
+		c.raiseUndoFloor(a.Outbox.End)
+		c.trim(c.here, a.Outbox.End)
+	}
+
+	// While a region is deposed its stranded writes are yet to be matched with their retries.
+	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !a.CutOpen() && !a.CatchingUp() {
+		c.nextGeneration()
+	}
+}
+
+// raiseUndoFloor drops what undoes the entries that the other region has: no cut can fall below them.
+func (c *change) raiseUndoFloor(offset uint64) {
+	if a := c.account; offset > a.UndoFloor {
+		c.deleteRange(c.undo(a.UndoFloor+1), c.undo(offset+1))
+		a.UndoFloor = offset
+	}
+}
+
+func (c *change) trim(origin pb.Region, through uint64) {
+	if log := c.account.Log(origin); through > log.Trimmed {
+		c.deleteRange(c.entry(origin, log.Trimmed+1), c.entry(origin, through+1))
+		log.Trimmed = through
+	}
+}
+
+// Tick makes a command of a tick, adding the replay window's bound. A node's copies share a sixteenth
+// of its disk, so that a bulk load cannot fill it with entries that both regions already have.
+func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
+	t.LoggedBytes, s.logged = s.logged, 0
+	t.WindowBytes = math.MaxUint64
+	if disk := s.group.Pressure().DiskTotal; disk > 0 {
+		t.WindowBytes = disk / 16 / uint64(max(copies, 1))
+	}
+	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
+}
+
+// Retains reports whether either log has entries, which ticks will in time trim.
+func (s *Shard) Retains() bool {
+	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
+	return retains(s.Account().Outbox) || retains(s.Account().Inbox)
+}

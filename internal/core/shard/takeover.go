@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+type takeoverRecord = shardpb.TakeoverRecord
+
+// reasonReseed is the reason of a takeover of one shard that found it had lost data.
+const reasonReseed = "reseed"
+
+// restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
+func (c *change) restart(r replica.Restart) {
+	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another copy
+	c.account.Incarnation = r.Nonce
+	c.account.Waiting = c.account.Waiting || r.Whole
+	c.restated = true
+}
+
+// announceRestart ends the old incarnation in the log, so that both regions can tell its lost tokens.
+func (c *change) announceRestart() {
+	if c.account.Writable() && c.spanEnded() {
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})
+	}
+}
+
+func (c *change) vouch(v *shardpb.Vouch) {
+	if a := c.account; v.Incarnation == a.Incarnation && a.Phase <= ownership.Phase_PHASE_UNDOING {
+		c.confirm()
+	}
+}
+
+func (c *change) confirm() {
+	c.account.Waiting, c.account.Hollow, c.restated = false, false, true
+}
+
+// meet acts on the twin's account. The leader proposed it because it called for something, but it is
+// judged again here, against the state as it now is.
+func (c *change) meet(m *shardpb.Meet) {
+	a, twin := c.account, m.Twin
+	switch a.Meet(twin, m.Echo == a.Incarnation) {
+	case ownership.CarryOn:
+		return
+	case ownership.Confirm:
+		c.confirm()
+	case ownership.Rejoin:
+		a.Term, a.Cut, a.Phase = twin.Term, twin.Cut, ownership.Phase_PHASE_UNDOING
+		a.Outbox.StrandPast(twin.Cut, ownership.Term(twin.Term))
+	case ownership.Reseed:
+		c.beginReseed(twin)
+	case ownership.Surrender:
+		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
+	case ownership.TakeOver:
+		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed, nil)
+	}
+	c.restated = true
+}
+
+// takeOverRegion is this shard's part of the directory's decision.
+func (c *change) takeOverRegion(t *shardpb.Takeover) {
+	a, term := c.account, ownership.Term(t.Term)
+	vouched := t.VouchedIncarnation != 0 && a.AwaitsSeed()
+	if t.Term <= a.Term || !a.MayTakeOver() && !vouched {
+		return
+	}
+	var loss *pb.LossWindow
+	if vouched {
+		loss = c.abandonReseed(t.VouchedIncarnation)
+	}
+	if was := ownership.Term(a.Term); was.Round() > 0 && was.Ruler() != c.here {
+		// It was re-seeded, and may have taken over in this very term before it lost its disks. The
+		// tokens of that time are known for lost only under a later one.
+		term = term.NextRound(c.here)
+	}
+	c.takeOver(term, t.Reason, loss)
+}
+
+// takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
+// at this moment; the new term closes the inbox until the other region has marked what lies past it.
+func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindow) {
+	a := c.account
+	// A shard that was itself deposed cannot know what the other region did with its tenants
+	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
+	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used.
+	missed := c.missedTerms(term)
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
+	if !a.CutOpen() {
+		a.Cut = a.Inbox.End
+	}
+	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
+	c.state.Alarm, c.state.Loss = "", nil
+	c.confirm()
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss}
+	for _, name := range c.tenants.names() {
+		if t := c.tenants.current(name); t.owner != c.here || wasDeposed {
+			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch+missed, c.here)))
+		}
+	}
+	c.append(e)
+}
+
+// missedTerms counts the directory's terms between the last takeover that was applied here and a new one.
+func (c *change) missedTerms(term ownership.Term) uint64 {
+	last := ownership.FirstTerm
+	if n := len(c.state.Takeovers); n > 0 {
+		last = ownership.Term(c.state.Takeovers[n-1].Term)
+	}
+	return max(term.Number(), last.Number()+1) - last.Number() - 1
+}
+
+func (c *change) forgetTakeover(term uint64) {
+	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == term })
+	c.restated = true
+}

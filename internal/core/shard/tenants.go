@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// unborn is the name under which a shard keeps the owner of the tenants that do not exist yet. It
+// is handed over like any tenant, so the two sides of a cut cannot both create one name.
+const unborn = ""
+
+// row is a tenant at one point of its order. A tenant that does not exist has epoch zero.
+type row struct {
+	home, owner pb.Region
+	firstHome   pb.Region
+	epoch, seq  uint64
+	// Its last write, or its creation.
+	lastOrigin pb.Region
+	lastOffset uint64
+}
+
+func (r *row) exists() bool { return r.epoch != 0 }
+
+func (r *row) appendTo(b []byte) []byte {
+	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.lastOffset)
+}
+
+func parseRow(b []byte) *row {
+	r := &row{}
+	if len(b) > 4 {
+		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset)
+	}
+	return r
+}
+
+func (r *row) describe(name string) *pb.Tenant {
+	return &pb.Tenant{Name: name, Home: r.home, Owner: r.owner, Epoch: r.epoch, Seq: r.seq}
+}
+
+// tenant brackets what the store holds between two rows, so that readers need no lock: ahead is
+// published before a batch becomes visible, and behind after.
+type tenant struct {
+	name          string
+	behind, ahead atomic.Pointer[row]
+	// draft is the row as the batch being applied has changed it.
+	draft *row
+}
+
+var absent = &row{}
+
+// tenants has every tenant of a shard in memory.
+type tenants struct {
+	byName sync.Map // string to *tenant
+	census
+}
+
+// census counts a shard's tenants.
+type census struct{ all, owned, away int }
+
+func (c *census) add(name string, r *row, here pb.Region, n int) {
+	if name == unborn || !r.exists() {
+		return
+	}
+	c.all += n
+	if r.owner == here {
+		c.owned += n
+		if r.home != here {
+			c.away += n
+		}
+	}
+}
+
+func (ts *tenants) find(name string) *tenant {
+	if t, ok := ts.byName.Load(name); ok {
+		return t.(*tenant)
+	}
+	return nil
+}
+
+func (ts *tenants) insert(name string, r *row) *tenant {
+	t := &tenant{name: strings.Clone(name)}
+	t.behind.Store(r)
+	t.ahead.Store(r)
+	ts.byName.Store(t.name, t)
+	return t
+}
+
+// current returns a tenant's row as the loop sees it, which must not be changed.
+func (ts *tenants) current(name string) *row {
+	switch t := ts.find(name); {
+	case t == nil:
+		return absent
+	case t.draft != nil:
+		return t.draft
+	default:
+		return t.ahead.Load()
+	}
+}
+
+// authority returns the row that says who may write a name: the tenant's, or that of the unborn.
+func (ts *tenants) authority(name string) *row {
+	if r := ts.current(name); r.exists() {
+		return r
+	}
+	return ts.current(unborn)
+}
+
+// names returns the tenants that exist, the unborn included, in order.
+func (ts *tenants) names() (names []string) {
+	ts.byName.Range(func(name, _ any) bool {
+		if ts.current(name.(string)).exists() {
+			names = append(names, name.(string))
+		}
+		return true
+	})
+	slices.Sort(names)
+	return names
+}
+
+// reload replaces what is in memory with what is stored.
+func (ts *tenants) reload(src *source, shard uint32, here pb.Region) {
+	ts.byName.Clear()
+	ts.census = census{}
+	ts.insert(unborn, firstUnborn(shard))
+	start, end := src.table(tableTenants)
+	src.scan(start, end, func(key, value []byte) bool {
+		t := ts.insert(string(src.rest(key)), parseRow(value))
+		ts.add(t.name, t.ahead.Load(), here, 1)
+		return true
+	})
+}
+
+// firstUnborn gives half the shards to each region, so that either can create tenants during a cut.
+func firstUnborn(shard uint32) *row {
+	owner := pb.East + pb.Region(shard%2)
+	return &row{home: owner, owner: owner, epoch: ownership.NextEpoch(0, owner)}
+}

@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+const (
+	// A shard's first dictionary is made from a few documents, so that hardly any stay plain.
+	firstSampleBytes = 4 << 10
+	sampleBytes      = 128 << 10
+	// retrainAfterBytes of documents, the leader checks whether a new dictionary would do better.
+	retrainAfterBytes = 128 << 20
+	// leastGainPercent is what a new one must save, since every dictionary is kept for ever.
+	leastGainPercent = 4
+)
+
+// trainer gathers some of the documents that a leader packs.
+type trainer struct {
+	samples [][]byte
+	sampled int // bytes
+	skip    int // bytes to let by before the next sample begins
+	busy    bool
+	tried   bool
+}
+
+// sample notes a document, and once it has enough, proposes a better dictionary if there is one.
+func (s *Shard) sample(document []byte, current *packing.Dictionary) {
+	t := &s.trainer
+	if t.skip -= len(document); t.skip > 0 || t.busy || len(document) == 0 || len(document) >= packing.LargeBytes {
+		return
+	}
+	t.samples, t.sampled = append(t.samples, bytes.Clone(document)), t.sampled+len(document)
+	first := current == nil && !t.tried
+	if t.sampled < firstSampleBytes || !first && t.sampled < sampleBytes {
+		return
+	}
+	samples := t.samples
+	*t = trainer{busy: true, tried: true}
+	if !first {
+		t.skip = retrainAfterBytes
+	}
+	var better *packing.Dictionary
+	s.m.Go(func() { better = improve(current, samples) }, func() {
+		if t.busy = false; better != nil && s.status.Leading {
+			s.Propose(&shardpb.Command{Body: &shardpb.Command_Dictionary{Dictionary: better.Bytes()}}, func(Result) {})
+		}
+	})
+}
+
+// improve trains a dictionary, and returns it if it does better on documents that it has not seen.
+func improve(current *packing.Dictionary, samples [][]byte) *packing.Dictionary {
+	seen := len(samples) * 3 / 4
+	trained := packing.Train(samples[:seen])
+	before, after := 0, 0
+	for _, document := range samples[seen:] {
+		before, after = before+len(packing.Pack(current, document)), after+len(packing.Pack(trained, document))
+	}
+	if 100*after > (100-leastGainPercent)*before {
+		return nil
+	}
+	return trained
+}

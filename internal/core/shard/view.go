@@ -1,0 +1,48 @@
+package shard
+
+import "tidewell.dev/homeport/internal/core/ownership"
+
+// view is what readers off the loop know of a shard. It is never changed once published.
+type view struct {
+	*ownership.Account
+	ready, leading bool
+	takeovers      []*takeoverRecord
+	strandedOpen   uint64
+	// interruptions rises whenever the records stop being fit to show. A read counts only if there
+	// was none while it ran, so nobody sees a tenant half undone or half replaced.
+	interruptions uint64
+}
+
+func (v *view) readable() bool { return v.ready && v.Readable() }
+
+// publish makes the loop's state both views.
+func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
+
+// publishAhead publishes the state that the store is about to have. Unless restated, only the
+// ends of the logs have changed. If interrupted, the records were unfit to show on the way there.
+func (s *Shard) publishAhead(restated, interrupted bool) *view {
+	was := s.ahead.Load()
+	v := *was
+	if a := s.Account(); restated {
+		state := s.state.CloneVT()
+		v.Account, v.takeovers, v.strandedOpen = state.Account, state.Takeovers, state.StrandedOpen
+		v.ready, v.leading = s.status.Ready, s.status.Leading
+	} else {
+		v.Account = &ownership.Account{
+			Region: a.Region, Term: a.Term, Phase: a.Phase, Waiting: a.Waiting,
+			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
+		}
+	}
+	if interrupted || !v.readable() {
+		v.interruptions++
+	}
+	s.ahead.Store(&v)
+	return &v
+}
+
+func endingAt(l *ownership.Log, end uint64) *ownership.Log {
+	if l.End == end {
+		return l
+	}
+	return &ownership.Log{Trimmed: l.Trimmed, End: end, Spans: l.Spans, Strandings: l.Strandings}
+}

@@ -1,0 +1,86 @@
+// Package process is the real machine.Machine: a loop on one goroutine, the machine's clock, and TCP.
+//
+// Invariants:
+//   - Callbacks run one at a time. Posts and messages run in the order they arrived; timers in the
+//     order they fall due, and never early.
+//   - Nothing on the loop waits for the network. What cannot be queued is dropped and counted.
+//   - A message reaches its receiver only from a process of the same cluster and shard count, whose
+//     site may speak on that topic and, with TLS, is the site in its certificate.
+//   - Two processes share one connection a lane, in both directions, and only while they use it.
+package process
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/clock"
+)
+
+// Config says who a process is and how it meets its peers.
+type Config struct {
+	Cluster string
+	Shards  int // the witness has none, and agrees with any count
+	Name    string
+	Peer    machine.Peer // as the others dial it
+
+	Listener net.Listener // closed with the process
+	Keys     *certs.Keys  // nil for no TLS
+	Proxy    Proxy
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Process implements machine.Machine.
+type Process struct {
+	*loop
+	*workers
+	*transport
+}
+
+var _ machine.Machine = (*Process)(nil)
+
+// Start runs the loop and accepts peers. Use Post or Call to put something on it.
+func Start(c Config) (*Process, error) {
+	metrics := newMetrics(c.Metrics)
+	l, err := newLoop(metrics)
+	if err != nil {
+		return nil, errors.Join(err, c.Listener.Close())
+	}
+	p := &Process{loop: l, workers: newWorkers(l), transport: newTransport(c, l, metrics)}
+	go l.run()
+	p.running.Go(p.accept)
+	p.running.Go(p.closeIdle)
+	return p, nil
+}
+
+// Close stops the loop, waits for the work that Go began, and then runs last, which has all that
+// belonged to the loop to itself. What last sends goes out, if it can at once, before the process hangs up.
+func (p *Process) Close(last func()) {
+	p.loop.stop()
+	p.all.Wait()
+	last()
+	p.transport.stop()
+	p.workers.stop()
+}
+
+// Self implements machine.Machine, as do the methods below.
+func (p *Process) Self() machine.Sender { return p.self }
+
+func (p *Process) Now() machine.Instant { return clock.Now() }
+func (p *Process) Wall() time.Time      { return time.Now() }
+func (p *Process) Random() uint64       { return rand.Uint64() }
+func (p *Process) Log() *slog.Logger    { return p.config.Log }
+
+func (p *Process) Fail(err error) {
+	p.Log().Error("stopping at once", "error", err)
+	os.Exit(1)
+}

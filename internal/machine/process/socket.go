@@ -1,0 +1,73 @@
+package process
+
+import (
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/internal/system/quiet"
+)
+
+// writeBytes is how much a socket gathers before it writes without being told to. It is well above
+// directBytes, so that this never happens on the loop.
+const writeBytes = 256 << 10
+
+// socket sits beneath TLS and gathers what TLS writes. Otherwise each record of 16 KiB would be a
+// system call and a packet, and a write could not be left half done.
+type socket struct {
+	net.Conn
+	stream *quiet.Stream
+	writes prometheus.Counter
+
+	mutex     sync.Mutex // TLS also writes when it reads an alert or a new key
+	gathering bool       // false during the handshake
+	gathered  []byte
+}
+
+func newSocket(tcp *net.TCPConn, writes prometheus.Counter) *socket {
+	return &socket{Conn: tcp, stream: quiet.NewStream(tcp), writes: writes}
+}
+
+func (s *socket) Read(p []byte) (int, error) { return s.stream.Read(p) }
+
+func (s *socket) gather() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.gathering = true
+}
+
+func (s *socket) Write(p []byte) (n int, err error) {
+	s.mutex.Lock()
+	s.gathered = append(s.gathered, p...)
+	due := !s.gathering || len(s.gathered) >= writeBytes
+	s.mutex.Unlock()
+	if due {
+		_, err = s.flush(waiting)
+	}
+	return len(p), err
+}
+
+// manner says what a write does when the kernel has no room.
+type manner bool
+
+const (
+	waiting        manner = true
+	withoutWaiting manner = false // it leaves the rest for the next write
+)
+
+func (s *socket) flush(manner manner) (left bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.gathered) == 0 {
+		return false, nil
+	}
+	s.writes.Inc()
+	write := s.stream.WriteWhatFits
+	if manner == waiting {
+		write = s.stream.Write
+	}
+	n, err := write(s.gathered)
+	s.gathered = s.gathered[:copy(s.gathered, s.gathered[n:])]
+	return len(s.gathered) > 0 && err == nil, err
+}

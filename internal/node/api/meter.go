@@ -1,0 +1,194 @@
+package api
+
+import (
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// meter counts requests by kind and by answer. Counting takes no lock and looks up no label.
+type meter struct {
+	tallies       map[reflect.Type]*tally // by the type of a request's body
+	unknown       *tally                  // of requests that were not understood, or not authenticated
+	writes, reads recent
+	streams       prometheus.Gauge
+	requests      *prometheus.Desc
+}
+
+// tally is the count of one kind of request.
+type tally struct {
+	operation string
+	byCode    []atomic.Uint64 // CODE_UNSPECIFIED counts successes
+	latency   [len(journeyNames)]func() prometheus.Observer
+}
+
+// journey parts latencies that mean different things. One write in a hundred that crosses the link would
+// otherwise make the p99 a round trip, and hide what the region itself is doing.
+type journey int
+
+const (
+	near    journey = iota
+	far             // a write or a get that may have had to wait for the other region
+	refused         // any error, which does not say how far it went
+)
+
+var journeyNames = [...]string{near: "near", far: "far", refused: "refused"}
+
+// journeyOf judges an answered request in the given region.
+func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
+	elsewhere := func(epoch uint64) bool { return ownership.OwnerOf(epoch) != here }
+	switch body := response.Body.(type) {
+	case *pb.Response_Error:
+		return refused
+	case *pb.Response_Commit:
+		if p.both || elsewhere(body.Commit.Epoch) {
+			return far
+		}
+	case *pb.Response_Get:
+		if p.hasToken && elsewhere(body.Get.Epoch) {
+			return far
+		}
+	}
+	return near
+}
+
+// latencyBounds run from 100 µs to 26 s, each √2 times the last.
+var latencyBounds = prometheus.ExponentialBucketsRange(100e-6, 100e-6*(1<<18), 37)
+
+func newMeter(registry *prometheus.Registry, gates *gates) *meter {
+	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "homeport_request_duration_seconds", Buckets: latencyBounds,
+		Help: "From an admitted request's arrival to its answer. The path is near, far (a write or get that may wait for the other region) or refused.",
+	}, []string{"operation", "path"})
+	newTally := func(operation string) *tally {
+		t := &tally{operation: operation, byCode: make([]atomic.Uint64, len(pb.Code_name))}
+		for by, name := range journeyNames {
+			t.latency[by] = sync.OnceValue(func() prometheus.Observer { return latency.WithLabelValues(operation, name) })
+		}
+		return t
+	}
+	m := &meter{
+		tallies: map[reflect.Type]*tally{}, unknown: newTally("unknown"),
+		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "homeport_streams_open", Help: "Open Exchange streams."}),
+		requests: prometheus.NewDesc("homeport_requests_total", "Requests that entered at this node.", []string{"operation", "code"}, nil),
+	}
+	for field := range bodies(&pb.Request{}) {
+		request := &pb.Request{}
+		request.ProtoReflect().Mutable(field)
+		m.tallies[reflect.TypeOf(request.Body)] = newTally(string(field.Name()))
+	}
+	m.writes.tally = m.tallies[reflect.TypeFor[*pb.Request_Commit]()]
+	m.reads.tally = m.tallies[reflect.TypeFor[*pb.Request_Get]()]
+	registry.MustRegister(m, latency, m.streams)
+	for _, g := range gates.all() {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "homeport_requests_in_flight", Help: "Weight of the requests inside a gate of admission control.",
+			ConstLabels: prometheus.Labels{"gate": g.name},
+		}, g.inside))
+	}
+	return m
+}
+
+func (m *meter) tallyOf(request *pb.Request) *tally {
+	if t := m.tallies[reflect.TypeOf(request.Body)]; t != nil {
+		return t
+	}
+	return m.unknown
+}
+
+func (t *tally) count(code pb.Code) {
+	if int(code) < len(t.byCode) {
+		t.byCode[code].Add(1)
+	}
+}
+
+func (t *tally) observe(code pb.Code, by journey, took time.Duration) {
+	t.count(code)
+	t.latency[by]().Observe(took.Seconds())
+}
+
+// Describe is part of prometheus.Collector.
+func (m *meter) Describe(out chan<- *prometheus.Desc) { out <- m.requests }
+
+// Collect is part of prometheus.Collector.
+func (m *meter) Collect(out chan<- prometheus.Metric) {
+	m.each(func(t *tally, code pb.Code, count uint64) {
+		name := "ok"
+		if code != 0 {
+			name = code.Name()
+		}
+		if count > 0 || code == 0 {
+			out <- prometheus.MustNewConstMetric(m.requests, prometheus.CounterValue, float64(count), t.operation, name)
+		}
+	})
+}
+
+func (m *meter) each(visit func(t *tally, code pb.Code, count uint64)) {
+	codes := func(t *tally) {
+		for code := range t.byCode {
+			visit(t, pb.Code(code), t.byCode[code].Load())
+		}
+	}
+	codes(m.unknown)
+	for _, t := range m.tallies {
+		codes(t)
+	}
+}
+
+func (m *meter) traffic() *pb.NodeTraffic {
+	now := time.Now()
+	traffic := &pb.NodeTraffic{WriteP99Ms: 1000 * m.writes.p99(now), ReadP99Ms: 1000 * m.reads.p99(now)}
+	m.each(func(t *tally, code pb.Code, count uint64) {
+		switch {
+		case code != 0 && code != pb.Code_CODE_NOT_FOUND:
+			traffic.Refused += count
+		case t.operation == "commit":
+			traffic.Writes += count
+		case t.operation == "get" || t.operation == "list":
+			traffic.Reads += count
+		}
+	})
+	return traffic
+}
+
+const recentTime = 3 * time.Second
+
+// recent reads recent latency out of a histogram, by comparing it with an earlier copy of itself.
+type recent struct {
+	tally *tally
+
+	mu           sync.Mutex
+	older, newer *dto.Histogram
+	turned       time.Time
+}
+
+// p99 is of near requests, in seconds, over the last recentTime to twice that if it is asked so often.
+func (r *recent) p99(now time.Time) float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var metric dto.Metric
+	_ = r.tally.latency[near]().(prometheus.Metric).Write(&metric) // A histogram's Write cannot fail.
+	if now.Sub(r.turned) >= recentTime {
+		r.older, r.newer, r.turned = r.newer, metric.Histogram, now
+	}
+	rank := 0.99 * float64(metric.Histogram.GetSampleCount()-r.older.GetSampleCount())
+	var lower, below float64
+	for i, bucket := range metric.Histogram.Bucket {
+		upTo := float64(bucket.GetCumulativeCount())
+		if r.older != nil {
+			upTo -= float64(r.older.Bucket[i].GetCumulativeCount())
+		}
+		if upTo >= rank {
+			return lower + (bucket.GetUpperBound()-lower)*(rank-below)/max(upTo-below, 1)
+		}
+		lower, below = bucket.GetUpperBound(), upTo
+	}
+	return lower
+}

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/internal/node/auth"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
+	const east, west = 3, 4 // epochs
+	wrote := func(epoch uint64) *pb.Response {
+		return &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{Epoch: epoch}}}
+	}
+	got := func(epoch uint64) *pb.Response {
+		return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{Epoch: epoch}}}
+	}
+	write := func(both bool) *pb.Request {
+		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}, Both: both}}}
+	}
+	get := func(after string) *pb.Request {
+		return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: "k", After: after}}}
+	}
+	for name, c := range map[string]struct {
+		request  *pb.Request
+		response *pb.Response
+		counted  bool
+	}{
+		"own write":            {write(false), wrote(east), true},
+		"forwarded write":      {write(false), wrote(west), false},
+		"both write":           {write(true), wrote(east), false},
+		"refused write":        {write(false), pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "changed").Response(), false},
+		"own token":            {get("token"), got(east), true},
+		"far token":            {get("token"), got(west), false},
+		"far tenant, no token": {get(""), got(west), true},
+	} {
+		s := &Server{config: Config{Region: pb.East}, gates: newGates(), draining: t.Context()}
+		s.meter = newMeter(prometheus.NewRegistry(), &s.gates)
+		p, refusal := s.admit(&pb.Credential{Role: auth.Admin}, c.request, time.Now().Add(-time.Second))
+		if refusal != nil {
+			t.Fatal(name, refusal)
+		}
+		s.answered(&p, c.response, 0)
+		traffic := s.meter.traffic()
+		if p99 := max(traffic.WriteP99Ms, traffic.ReadP99Ms); (p99 > 500) != c.counted {
+			t.Errorf("%s that took a second: p99 is %v ms", name, p99)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/http"
+	"regexp"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tidewell.dev/homeport/internal/node/auth"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var (
+	shardsParameter     = inQuery("shards", "Include every shard's own status.", &huma.Schema{Type: "boolean"})
+	shardParameter      = inQuery("shard", "Only this shard, with a digest for each of its tenants.", &huma.Schema{Type: "integer", Format: "int32", Minimum: new(0.0)})
+	nodeParameter       = inPath("name", "The node's name.", nameSchema("east-3"))
+	credentialParameter = inPath("name", "The credential's name.", nameSchema("checkout"))
+)
+
+func adminRoutes() []*route {
+	return []*route{orFar(&route{
+		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
+		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
+	}), {
+		method: "GET", path: "/v1/digest", id: "getDigest", summary: "Scan the records, ownership and ledger. Converged regions agree.",
+		parameters: []*parameter{shardParameter}, gives: ok(message(&pb.DigestResponse{})), request: getDigest,
+	}, {
+		method: "GET", path: "/v1/routes", id: "getRoutes", summary: "Where this region keeps each shard.",
+		gives: ok(message(&pb.RoutesResponse{})), request: getRoutes,
+	}, {
+		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential", summary: "Make a credential, or give one a new secret in place of the old.",
+		parameters: []*parameter{credentialParameter}, takes: newCredential{}, gives: ok(goType(secret{})),
+		request: putCredential, answer: answerSecret,
+	}, {
+		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential", summary: "Revoke a credential. Its name cannot be used again.",
+		parameters: []*parameter{credentialParameter}, gives: ok(message(&pb.Done{})), request: revokeCredential,
+	}, {
+		method: "GET", path: "/v1/audit", id: "listAudit", summary: "List operators' actions in this region.",
+		parameters: []*parameter{limitParameter, cursorParameter}, gives: ok(message(&pb.ListAuditResponse{})), request: listAudit,
+	},
+		shortList("/v1/credentials", "listCredentials", "List credentials, without their secrets.",
+			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}, &pb.ListCredentialsResponse{}),
+		orFar(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
+			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
+		changeNode("add", "Let a new node join this region.", newNode{}),
+		changeNode("drain", "Move a node's copies to the others.", nil),
+		changeNode("remove", "Take a node out of this region.", nil),
+	}
+}
+
+func getStatus(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: in.boolean(shardsParameter)}}}
+}
+
+func getDigest(in *input) *pb.Request {
+	request := &pb.DigestRequest{}
+	if shard := in.number(shardParameter, 31); shard != nil {
+		request.Shard = new(uint32(*shard))
+	}
+	return &pb.Request{Body: &pb.Request_Digest{Digest: request}}
+}
+
+func getRoutes(*input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}
+}
+
+type newNode struct {
+	Peer string `json:"peer,omitempty" nullable:"true" doc:"The node's peer address. Not needed if it is running." example:"10.0.0.7:7102"`
+}
+
+func changeNode(change, summary string, takes any) *route {
+	return &route{
+		method: "POST", path: "/v1/nodes/{name}/" + change, id: change + "Node", summary: summary,
+		parameters: []*parameter{nodeParameter}, takes: takes, gives: ok(message(&pb.Done{})),
+		request: func(in *input) *pb.Request {
+			var body newNode
+			if takes != nil {
+				in.decode(smallBody, &body)
+			}
+			return &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: in.text(nodeParameter), Change: change, Peer: body.Peer}}}
+		},
+	}
+}
+
+type newCredential struct {
+	Role   string  `json:"role" enum:"admin,application,tenant"`
+	Tenant string  `json:"tenant,omitempty" nullable:"true" doc:"The one tenant that the role tenant may use."`
+	Secret *string `json:"secret,omitempty" nullable:"true" pattern:"^[!-~]{20,256}$" doc:"The bearer token. Leave it out to get a random one."`
+}
+
+func (newCredential) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.OneOf = []*huma.Schema{
+		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")}, Required: []string{"tenant"}},
+		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application), "tenant": {Enum: []any{nil, ""}}}},
+	}
+	return s
+}
+
+var secretPattern = regexp.MustCompile(`^[!-~]{20,256}$`)
+
+type secret struct {
+	Secret string `json:"secret" doc:"The bearer token. It is not kept, and cannot be shown again."`
+}
+
+func putCredential(in *input) *pb.Request {
+	var body newCredential
+	in.decode(smallBody, &body)
+	in.secret = *cmp.Or(body.Secret, new("hp_"+rand.Text()))
+	in.refuse(require(secretPattern.MatchString(in.secret), "a secret must be 20 to 256 visible ASCII characters"))
+	hash := auth.HashOf(in.secret)
+	return &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: &pb.Credential{
+		Name: in.text(credentialParameter), Role: body.Role, Tenant: body.Tenant, SecretHash: hash[:]}}}}
+}
+
+func answerSecret(w http.ResponseWriter, in *input, _ *pb.Response) {
+	w.Header().Set("Cache-Control", "no-store")
+	respondJSON(w, http.StatusOK, extend([]byte("{}"), "secret", in.secret))
+}
+
+func revokeCredential(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: in.text(credentialParameter)}}}
+}
+
+func listAudit(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{Cursor: in.text(cursorParameter), Limit: in.limit()}}}
+}

@@ -1,0 +1,53 @@
+package auth
+
+import (
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The roles.
+const (
+	// Admin may do everything.
+	Admin = "admin"
+	// Application may use every tenant's data, and see the state of replication.
+	Application = "application"
+	// Tenant may use the data of one tenant.
+	Tenant = "tenant"
+)
+
+// Authorize refuses a request that the credential does not allow. A kind of request that is not
+// named here is for admins alone.
+func Authorize(credential *pb.Credential, request *pb.Request) *pb.Error {
+	switch role := credential.Role; {
+	case role == Admin, role == Application && forApplications(request):
+		return nil
+	case role != Tenant:
+		return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
+	case forTenant(credential.Tenant, request):
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token is only for the data of tenant %q", credential.Tenant)
+}
+
+func forApplications(request *pb.Request) bool {
+	switch request.Body.(type) {
+	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
+		*pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
+		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_Routes:
+		return true
+	}
+	return false
+}
+
+func forTenant(tenant string, request *pb.Request) bool {
+	switch request.Body.(type) {
+	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_ListStranded:
+		return tenant != "" && request.Tenant() == tenant
+	case *pb.Request_Resolve:
+		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())
+		return ok && owner == tenant
+	case *pb.Request_Routes:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tenantsAtOnce are read or written side by side, and so are in memory together.
+const tenantsAtOnce = 32
+
+// Cluster is where tenants come from or go to.
+type Cluster struct {
+	Client *client.Client
+	// Regions are those that may be asked.
+	Regions []pb.Region
+	// Progress is given the totals as they grow.
+	Progress func(Totals)
+}
+
+// source is a tenant, and the region that has most of it.
+type source struct {
+	tenant *pb.Tenant
+	reader *snapshot.Reader
+}
+
+// Export writes the named tenants, or all, in the order of their names. Each is as it was after one
+// of its writes, no older than any that the regions had when the export began.
+func (c Cluster) Export(ctx context.Context, w io.Writer, names []string) (totals Totals, _ error) {
+	sources, err := c.sources(ctx, names)
+	if err != nil {
+		return totals, err
+	}
+	type exported struct {
+		lines   []byte
+		records int
+	}
+	// Tenants are read ahead, and written in turn.
+	working, ctx := errgroup.WithContext(ctx)
+	turns := make(chan chan exported, tenantsAtOnce)
+	working.Go(func() error {
+		defer close(turns)
+		for _, name := range slices.Sorted(maps.Keys(sources)) {
+			from, turn := sources[name], make(chan exported, 1)
+			if !send(ctx, turns, turn) {
+				return ctx.Err()
+			}
+			working.Go(func() error {
+				defer close(turn)
+				s, err := from.reader.Including(ctx, from.tenant)
+				if err == nil {
+					turn <- exported{appendTenant(nil, from.tenant.Home, s), len(s.Records)}
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	working.Go(func() error {
+		for turn := range turns {
+			tenant, read := <-turn
+			if !read {
+				return nil // its reader returns the error
+			}
+			if _, err := w.Write(tenant.lines); err != nil {
+				return err
+			}
+			totals.Tenants, totals.Records = totals.Tenants+1, totals.Records+tenant.records
+			c.Progress(totals)
+		}
+		return nil
+	})
+	err = working.Wait()
+	return totals, err
+}
+
+func (c Cluster) sources(ctx context.Context, names []string) (map[string]source, error) {
+	sources := map[string]source{}
+	for _, region := range c.Regions {
+		pinned := c.Client.In(region)
+		reader, err := snapshot.NewReader(ctx, pinned)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", region.Name(), err)
+		}
+		tenants, err := describe(ctx, pinned, names)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", region.Name(), err)
+		}
+		for _, t := range tenants {
+			if known := sources[t.Name].tenant; cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())) > 0 {
+				sources[t.Name] = source{t, reader}
+			}
+		}
+	}
+	for _, name := range names {
+		if sources[name].tenant == nil {
+			return nil, pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "there is no tenant %q", name)
+		}
+	}
+	return sources, nil
+}
+
+// describe returns those of the named tenants that a region has, or all that it has.
+func describe(ctx context.Context, region *client.Client, names []string) (tenants []*pb.Tenant, _ error) {
+	for _, name := range names {
+		switch t, err := region.Tenant(ctx, name); {
+		case err == nil:
+			tenants = append(tenants, t)
+		case !errors.Is(err, client.ErrTenantNotFound):
+			return nil, err
+		}
+	}
+	if len(names) == 0 {
+		for t, err := range region.Tenants(ctx, 0) {
+			if err != nil {
+				return nil, err
+			}
+			tenants = append(tenants, t)
+		}
+	}
+	return tenants, nil
+}
+
+// send reports false if the context ended first.
+func send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

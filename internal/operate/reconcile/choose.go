@@ -1,0 +1,115 @@
+// Package reconcile works through the ledger of stranded writes in bulk.
+//
+// Choosing writes and resolving them are separate steps, so that what is resolved is exactly what an
+// operator was shown, even if more writes reach the ledger meanwhile.
+package reconcile
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Open is the state of a write that awaits a decision.
+const Open = pb.StrandedState_STRANDED_STATE_OPEN
+
+// Filter chooses writes. A zero field chooses any.
+type Filter struct {
+	Tenants []string
+	// KeyPrefix chooses a whole write if any of its keys has it.
+	KeyPrefix string
+	Term      uint64
+	State     pb.StrandedState
+}
+
+// Narrows reports whether the filter leaves out any open write.
+func (f Filter) Narrows() bool { return len(f.Tenants) > 0 || f.KeyPrefix != "" || f.Term != 0 }
+
+func (f Filter) admits(w *pb.StrandedWrite) bool {
+	prefixed := func(op *pb.StrandedOp) bool { return strings.HasPrefix(op.Key, f.KeyPrefix) }
+	return (f.Term == 0 || w.Term == f.Term) && slices.ContainsFunc(w.Ops, prefixed)
+}
+
+// Writes yields what the filter chooses, each tenant's writes in the order they were made.
+func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.StrandedWrite, error] {
+	return func(yield func(*pb.StrandedWrite, error) bool) {
+		tenants := slices.Compact(slices.Sorted(slices.Values(f.Tenants)))
+		if len(tenants) == 0 {
+			tenants = []string{""} // which the ledger takes for any
+		}
+		for _, tenant := range tenants {
+			for w, err := range c.Stranded(ctx, tenant, f.State) {
+				if (err != nil || f.admits(w)) && !yield(w, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Find returns the write with this id.
+func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, error) {
+	if tenant, ok := shard.TenantOfStranded(id); ok {
+		for w, err := range c.Stranded(ctx, tenant, 0) {
+			if err != nil || w.Id == id {
+				return w, err
+			}
+		}
+	}
+	return nil, unknown(id)
+}
+
+func unknown(id string) error {
+	return fmt.Errorf("no stranded write has the id %q; `homeport stranded list` shows them", id)
+}
+
+// Conflicts reports whether a record has changed since the write found it.
+func Conflicts(w *pb.StrandedWrite) bool {
+	return slices.ContainsFunc(w.Ops, func(op *pb.StrandedOp) bool { return !bytes.Equal(op.Before, op.Current) })
+}
+
+// Choice is the ids of some writes, by tenant, in the order that they are to be resolved.
+type Choice map[string][]string
+
+// Named chooses writes by their ids.
+func Named(ids []string) (Choice, error) {
+	choice := Choice{}
+	for _, id := range ids {
+		tenant, ok := shard.TenantOfStranded(id)
+		if !ok {
+			return nil, unknown(id)
+		}
+		choice[tenant] = append(choice[tenant], id)
+	}
+	return choice, nil
+}
+
+// Matching chooses the open writes that a filter admits.
+func Matching(ctx context.Context, c *client.Client, f Filter, progress func(found int)) (Choice, error) {
+	choice, found := Choice{}, 0
+	f.State = Open
+	for w, err := range Writes(ctx, c, f) {
+		if err != nil {
+			return nil, err
+		}
+		choice[w.Tenant] = append(choice[w.Tenant], w.Id)
+		found++
+		progress(found)
+	}
+	return choice, nil
+}
+
+// Len counts the writes.
+func (c Choice) Len() (n int) {
+	for _, ids := range c {
+		n += len(ids)
+	}
+	return n
+}

@@ -1,0 +1,176 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// A tenant that differs is looked at this often, and this far apart, before that is believed.
+	looks     = 5
+	lookEvery = 500 * time.Millisecond
+	// arrival is how long a write that East has shown may take to show in West.
+	arrival   = 10 * time.Second
+	keysNamed = 5
+)
+
+// compareTenant says what differs, if anything does.
+func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (what string, err error) {
+	east, west := p.east.GetTenant(), p.west.GetTenant()
+	switch {
+	case proto.Equal(p.east, p.west):
+		return "", nil
+	case c.report.Apart != "":
+		return cmp.Or(compareOwners(east, west), compareSeqs(east, west), "its records or its stranded writes differ"), nil
+	case proto.Equal(east, west) && p.east.RecordsDigest != p.west.RecordsDigest:
+		// No write in flight can explain this, so it stands even if the documents turn out alike.
+		what, err = c.compareRecords(ctx, tenant)
+		return cmp.Or(what, fmt.Sprintf("its stored records differ after write %d", east.Seq)), err
+	}
+	for range looks {
+		if what, err = c.lookAgain(ctx, tenant, p); what == "" || err != nil {
+			break
+		}
+		time.Sleep(lookEvery)
+	}
+	return what, err
+}
+
+func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (string, error) {
+	east, eastErr := c.east.tenant(ctx, tenant)
+	west, westErr := c.west.tenant(ctx, tenant)
+	if err := cmp.Or(eastErr, westErr); err != nil {
+		return "", err
+	}
+	if what := compareOwners(east, west); what != "" {
+		return what, nil
+	}
+	if east != nil {
+		if what, err := c.compareRecords(ctx, tenant); what != "" || err != nil {
+			return what, err
+		}
+	}
+	if p.east.GetLedgerDigest() == p.west.GetLedgerDigest() {
+		return "", nil
+	}
+	return c.compareLedgers(ctx, tenant)
+}
+
+// tenant returns nil if the region has none of that name.
+func (r region) tenant(ctx context.Context, name string) (*pb.Tenant, error) {
+	t, err := r.client.Tenant(ctx, name)
+	if errors.Is(err, client.ErrTenantNotFound) {
+		return nil, nil
+	}
+	return t, err
+}
+
+func compareOwners(east, west *pb.Tenant) string {
+	describe := func(t *pb.Tenant) string {
+		if t.GetEpoch() == 0 {
+			return "no such tenant"
+		}
+		return fmt.Sprintf("home %s, owner %s, epoch %d", t.Home.Name(), t.Owner.Name(), t.Epoch)
+	}
+	if describe(east) == describe(west) {
+		return ""
+	}
+	return fmt.Sprintf("east has %s; west has %s", describe(east), describe(west))
+}
+
+func compareSeqs(east, west *pb.Tenant) string {
+	if east.GetSeq() == west.GetSeq() {
+		return ""
+	}
+	return fmt.Sprintf("east is at write %d, and west at write %d", east.GetSeq(), west.GetSeq())
+}
+
+// compareRecords reads East, then West at or after that, and brings East's records up to West's.
+func (c *comparison) compareRecords(ctx context.Context, tenant string) (string, error) {
+	east, err := c.east.snapshots.Take(ctx, tenant, "")
+	if err != nil {
+		return "", err
+	}
+	soon, cancel := context.WithTimeout(ctx, arrival)
+	defer cancel()
+	if _, err := c.west.client.List(soon, &pb.ListRequest{Tenant: tenant, After: east.Token, Limit: 1}); err != nil {
+		return fmt.Sprintf("west does not show east's write %d: %v", east.Seq, err), ctx.Err()
+	}
+	west, err := c.west.snapshots.Take(ctx, tenant, east.Token)
+	if err != nil {
+		return "", err
+	}
+	if err := c.east.snapshots.Advance(ctx, east, west.Point); err != nil {
+		return fmt.Sprintf("east does not show west's write %d: %v", west.Seq, err), ctx.Err()
+	}
+	return describeRecords(east, west), nil
+}
+
+func describeRecords(east, west *snapshot.Snapshot) string {
+	if keys := differing(east.Records, west.Records, bytes.Equal); keys != "" {
+		return fmt.Sprintf("after write %d these records differ: %s", west.Seq, keys)
+	}
+	return ""
+}
+
+func (c *comparison) compareLedgers(ctx context.Context, tenant string) (string, error) {
+	east, eastErr := c.east.ledger(ctx, tenant)
+	west, westErr := c.west.ledger(ctx, tenant)
+	if err := cmp.Or(eastErr, westErr); err != nil {
+		return "", err
+	}
+	if ids := differing(east, west, func(a, b *pb.StrandedWrite) bool { return proto.Equal(a, b) }); ids != "" {
+		return "these stranded writes differ: " + ids, nil
+	}
+	return "", nil
+}
+
+func (r region) ledger(ctx context.Context, tenant string) (map[string]*pb.StrandedWrite, error) {
+	writes := map[string]*pb.StrandedWrite{}
+	for w, err := range r.client.Stranded(ctx, tenant, 0) {
+		if err != nil {
+			return nil, err
+		}
+		for _, op := range w.Ops {
+			op.Current = nil // the record's, not the ledger's
+		}
+		writes[w.Id] = w
+	}
+	return writes, nil
+}
+
+// differing names the first keys whose values are not the same in both regions.
+func differing[V any](east, west map[string]V, same func(a, b V) bool) string {
+	all := maps.Clone(east)
+	maps.Copy(all, west)
+	var found []string
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		a, inEast := east[key]
+		b, inWest := west[key]
+		switch {
+		case !inWest:
+			found = append(found, key+" (only in east)")
+		case !inEast:
+			found = append(found, key+" (only in west)")
+		case !same(a, b):
+			found = append(found, key)
+		}
+	}
+	if len(found) > keysNamed {
+		found = append(found[:keysNamed], fmt.Sprintf("and %d more", len(found)-keysNamed))
+	}
+	return strings.Join(found, ", ")
+}

@@ -1,0 +1,150 @@
+// Package verify compares the two regions.
+//
+// Each shard's digests say which tenants differ. Under traffic most of those differ only by the
+// writes in flight, so they are looked at again, with both regions' records brought to the same
+// write. That is skipped while the regions are apart, when it would only wait for each in turn.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	shardsAtOnce  = 4
+	tenantsAtOnce = 8 // of one shard
+	// greatestLag is the most, in seconds, that still counts as writes in flight.
+	greatestLag = 2
+)
+
+// Report is what a comparison found.
+type Report struct {
+	Tenants uint64 `json:"tenants"`
+	Records uint64 `json:"records"`
+	// Apart says why the regions cannot be expected to agree, if they cannot.
+	Apart       string       `json:"apart,omitempty"`
+	Differences []Difference `json:"differences"`
+}
+
+// Difference is a tenant that the regions disagree on.
+type Difference struct {
+	Tenant string `json:"tenant"`
+	What   string `json:"what"`
+}
+
+// region is one side of the comparison.
+type region struct {
+	name      string
+	client    *client.Client
+	snapshots *snapshot.Reader
+}
+
+type comparison struct {
+	east, west region
+	shards     int
+
+	mu     sync.Mutex
+	report Report
+}
+
+// Regions compares every tenant.
+func Regions(ctx context.Context, cluster *client.Client, progress func(done, shards int)) (*Report, error) {
+	c := &comparison{report: Report{Differences: []Difference{}}}
+	var err error
+	if c.east, err = c.meet(ctx, cluster, pb.East); err != nil {
+		return nil, err
+	}
+	if c.west, err = c.meet(ctx, cluster, pb.West); err != nil {
+		return nil, err
+	}
+	working, ctx := errgroup.WithContext(ctx)
+	working.SetLimit(shardsAtOnce)
+	for shard := range c.shards {
+		working.Go(func() error { return c.compareShard(ctx, uint32(shard)) })
+		progress(max(0, shard+1-shardsAtOnce), c.shards)
+	}
+	if err := working.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(c.report.Differences, func(a, b Difference) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return &c.report, nil
+}
+
+func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.Region) (region, error) {
+	r := region{name: name.Name(), client: cluster.In(name)}
+	status, err := r.client.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return r, fmt.Errorf("%s: %w", r.name, err)
+	}
+	switch {
+	case !status.Link.GetUp():
+		c.report.Apart = "the link is down"
+	case status.Deposed.Valid():
+		c.report.Apart = status.Deposed.Name() + " is rejoining"
+	case status.Link.GetLagSeconds() > greatestLag:
+		c.report.Apart = r.name + " is catching up"
+	}
+	c.shards = int(status.ShardCount)
+	r.snapshots, err = snapshot.NewReader(ctx, r.client)
+	return r, err
+}
+
+// pair is a tenant's digest in each region, or nil where it is unknown.
+type pair struct{ east, west *pb.TenantDigest }
+
+func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
+	pairs, err := c.digests(ctx, shard)
+	if err != nil {
+		return err
+	}
+	working, ctx := errgroup.WithContext(ctx)
+	working.SetLimit(tenantsAtOnce)
+	for tenant, p := range pairs {
+		working.Go(func() error {
+			what, err := c.compareTenant(ctx, tenant, p)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.report.Tenants++
+			c.report.Records += max(p.east.GetRecords(), p.west.GetRecords())
+			if what != "" {
+				c.report.Differences = append(c.report.Differences, Difference{tenant, what})
+			}
+			return err
+		})
+	}
+	return working.Wait()
+}
+
+// digests has both regions scan a shard at the same time, so that few writes fall between the scans.
+func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair, error) {
+	var east, west *pb.DigestResponse
+	var scanning errgroup.Group
+	for r, digest := range map[region]**pb.DigestResponse{c.east: &east, c.west: &west} {
+		scanning.Go(func() (err error) {
+			if *digest, err = r.client.Digest(ctx, &pb.DigestRequest{Shard: &shard}); err != nil {
+				return fmt.Errorf("%s, shard %d: %w", r.name, shard, err)
+			}
+			return nil
+		})
+	}
+	if err := scanning.Wait(); err != nil {
+		return nil, err
+	}
+	pairs := map[string]pair{}
+	for _, d := range east.ByTenant {
+		pairs[d.Tenant.Name] = pair{east: d}
+	}
+	for _, d := range west.ByTenant {
+		pairs[d.Tenant.Name] = pair{pairs[d.Tenant.Name].east, d}
+	}
+	return pairs, nil
+}
