@@ -164,3 +164,14 @@ func TestALogsReaderIsToldThatAReseedRewoundIt(t *testing.T) {
 		c.expect(pb.Code_CODE_LOST, region, readLog(page.End, page.Mark))
 	}
 }
+
+func TestShardsWithoutALeaderAreLagging(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	for _, n := range c.nodes[west][1:] {
+		n.machine.Pause()
+	}
+	c.Run(10 * time.Second)
+	if lag := c.doAt(c.nodes[west][0], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().Link.LagSeconds; lag < 8 {
+		t.Fatalf("west has received nothing for 10 s, and reports %.1f s of lag", lag)
+	}
+}

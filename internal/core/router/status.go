@@ -15,10 +15,11 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		states := map[string]int{}
-		for _, report := range s.shards {
+		for id, report := range s.shards {
 			states[report.GetState()]++
 			if report.GetLeader() == "" {
 				status.ShardsSilent++
+				status.Link.LagSeconds = max(status.Link.LagSeconds, r.unledSeconds(id))
 			}
 			if report != nil {
 				addShard(status, report, q.Shards)
@@ -47,6 +48,14 @@ func (r *Router) silentNodes(s *survey) (names []string) {
 		}
 	}
 	return names
+}
+
+// unledSeconds returns how long this node's copy of a shard has known no leader. It has received nothing meanwhile.
+func (r *Router) unledSeconds(id int) float64 {
+	if r.unled[id] == 0 {
+		return 0
+	}
+	return r.m.Now().Sub(r.unled[id]).Seconds()
 }
 
 func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {

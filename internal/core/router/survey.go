@@ -61,7 +61,9 @@ func (r *Router) report() *routerpb.Answer {
 	a := &routerpb.Answer{}
 	for s := range r.Copies {
 		if s.Status().Ready {
-			a.Shards = append(a.Shards, r.Mirror.Report(s))
+			report := r.Mirror.Report(s)
+			report.LagSeconds += r.unledSeconds(int(s.ID))
+			a.Shards = append(a.Shards, report)
 		}
 	}
 	if r.Traffic != nil {
