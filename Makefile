@@ -1,4 +1,9 @@
-.PHONY: build generate test unit processes torture lint generated alerts model schemathesis simulate simulated
+# To use it.
+.PHONY: build demo drill bench compare
+# To change it. `make test` runs the five after it.
+.PHONY: generate test generated lint unit simulated processes
+# To attack it harder. See docs/testing.md.
+.PHONY: simulate torture audit mutants fuzz model schemathesis alerts
 
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
@@ -53,8 +58,6 @@ alerts:
 model:
 	model/check
 
-.PHONY: bench compare
-
 # A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/benchmark.md.
 bench: SCALE ?= 0.1
 bench: WORKLOAD ?= workloads/short-peak.json
@@ -82,8 +85,6 @@ simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestSeeds$$' -v \
 		-from $(FROM) -seeds $(SEEDS) $(if $(SEED),-seed $(SEED) -tenant '$(TENANT)')
 
-.PHONY: demo drill
-
 # Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
 demo: build
 	@BASE_PORT=$(BASE_PORT) scripts/demo
@@ -91,8 +92,6 @@ demo: build
 # A cut, a region's death, its return, the ledger and the failback, in about a minute.
 drill: build
 	@BASE_PORT=$(BASE_PORT) scripts/drill
-
-.PHONY: mutants fuzz
 
 # Plants one bug at a time, and demands that a test catches each. See docs/testing.md.
 mutants:
@@ -105,8 +104,6 @@ fuzz:
 		echo "$$file: $${declaration#func }"; \
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done
-
-.PHONY: audit
 
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
 audit: BASE_PORT ?= 8100

@@ -13,9 +13,11 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
+- [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
 
 ## Speed and size
 
+- [The slowest percent of writes](the-slowest-percent.md): where it came from, on separate machines
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, and resuming after a cut
 - [The Raft log](raft-log.md): in Pebble, or on its own
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
@@ -24,12 +26,15 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
+- [Waiting in front of Raft](admission.md): how an overload cost a lease, and the lanes that prevent it
+- [Pacing catch-up](pacing-catch-up.md): a fixed rate against one that follows the clients' latency
 - [The client](client-and-packets.md): few packets, and no timer for each call
 
 ## Interfaces
 
 - [HTTP without re-encoding](http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
 - [The console](the-console.md): showing the other region without needing it, and no framework
+- [Backups from outside](backups-from-outside.md): a tenant at one moment, with nothing held open for it
 - [A cluster on one machine](local-cluster.md): a link that can be cut without root, and no process left behind
 - [A first day](a-first-day.md): what tripped a new user and an operator who had only the documents
 
@@ -41,4 +46,5 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
+- [A first day](a-first-day.md): what tripped a newcomer who had only the documents
 - [A fair PostgreSQL](postgresql-peer.md): how the system that we compare with is set up
