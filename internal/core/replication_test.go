@@ -92,3 +92,20 @@ func TestIdempotencyKeysLastAnHourAndThenGo(t *testing.T) {
 	c.Run(11 * time.Minute)
 	equal(c, "seq of a very late repeat", c.must(east, put("acme", "a", "1", "key")).GetCommit().Seq, 2)
 }
+
+func TestARegionBackFromOldDisksShowsNoLessOfTheOthersTenants(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", west)
+	c.must(west, put("acme", "a", "1", ""))
+	c.converge()
+	old := c.disks(east)
+	c.must(east, get("acme", "a", c.must(west, put("acme", "a", "2", "")).GetCommit().Token))
+	c.restartWith(east, old)
+	c.eventually("east answers", func() bool {
+		read := c.do(east, get("acme", "a", "")).GetGet()
+		if read != nil {
+			equal(c, "the record", string(read.Value), "2")
+		}
+		return read != nil
+	})
+}

@@ -28,6 +28,9 @@ func (a *Account) Position(origin pb.Region, offset uint64) Position {
 // Readable reports whether the shard may show its records, and exchange entries with its twin.
 func (a *Account) Readable() bool { return a.Phase == Phase_PHASE_SOUND && !a.Waiting }
 
+// Regaining reports whether the inbox may hold less than it did before the shard restarted.
+func (a *Account) Regaining() bool { return a.Inbox.End < a.MayHaveShown }
+
 // Writable reports whether it may add to its outbox. A deposed shard may not until its inbox has
 // brought it the takeover, since until then its records say that it still owns tenants.
 func (a *Account) Writable() bool { return a.Readable() && !a.Halted && !a.CatchingUp() }

@@ -47,7 +47,8 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	case b.Term == a.Term && (a.reseeding() || !b.reseeding() && a.lacks(b)):
 		return Surrender
 	}
-	if a.Waiting && fresh && !a.reseeding() {
+	// A twin that has itself gone back confirms again, or this shard would await entries that are lost.
+	if (a.Waiting || a.Regaining() && a.MayHaveShown > b.Outbox.End) && fresh && !a.reseeding() {
 		return Confirm
 	}
 	return CarryOn

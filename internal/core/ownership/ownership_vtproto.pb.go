@@ -114,6 +114,7 @@ func (m *Account) CloneVT() *Account {
 	r.Inbox = m.Inbox.CloneVT()
 	r.UndoFloor = m.UndoFloor
 	r.SalvagedAt = m.SalvagedAt
+	r.MayHaveShown = m.MayHaveShown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -345,6 +346,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveShown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MayHaveShown))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.SalvagedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedAt))
 		i--
@@ -566,6 +572,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.SalvagedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedAt))
+	}
+	if m.MayHaveShown != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MayHaveShown))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1321,6 +1330,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SalvagedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveShown", wireType)
+			}
+			m.MayHaveShown = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MayHaveShown |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2097,6 +2125,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SalvagedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveShown", wireType)
+			}
+			m.MayHaveShown = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MayHaveShown |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

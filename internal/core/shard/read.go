@@ -103,13 +103,27 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 			return nil, nil, e
 		}
 	}
-	if t := r.shard.tenants.find(name); t != nil {
-		if reached := t.behind.Load(); reached.exists() {
-			return t, reached, nil
-		}
+	t, reached := r.shard.tenants.find(name), absent
+	if t != nil {
+		reached = t.behind.Load()
 	}
-	r.doubt()
-	return nil, nil, noSuchTenant(name)
+	if e := r.regaining(reached.owner); e != nil {
+		return nil, nil, e
+	}
+	if !reached.exists() {
+		r.doubt()
+		return nil, nil, noSuchTenant(name)
+	}
+	return t, reached, nil
+}
+
+// regaining withholds what comes from the other region while the inbox may be behind what it once showed.
+func (r *reading) regaining(from pb.Region) *pb.Error {
+	if from == r.view.Region || !r.view.Regaining() {
+		return nil
+	}
+	r.answer = Unfit
+	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s restarted and is catching up with %s; try again, or read there", r.view.Region.Name(), r.view.Region.Other().Name())
 }
 
 func (r *reading) doubt() {

@@ -90,6 +90,9 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 }
 
 func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
+	if e := r.regaining(q.Origin); e != nil {
+		return e.Response()
+	}
 	if e := r.strayed(q); e != nil {
 		return e.Response()
 	}

@@ -36,7 +36,7 @@ func (c *change) vouch(v *shardpb.Vouch) {
 }
 
 func (c *change) confirm() {
-	c.account.Waiting, c.account.Hollow, c.restated = false, false, true
+	c.account.Waiting, c.account.Hollow, c.account.MayHaveShown, c.restated = false, false, 0, true
 }
 
 // meet acts on the twin's account. The leader proposed it because it called for something, but it is
@@ -48,6 +48,7 @@ func (c *change) meet(m *shardpb.Meet) {
 		return
 	case ownership.Confirm:
 		c.confirm()
+		a.MayHaveShown = twin.Outbox.End
 	case ownership.Rejoin:
 		a.Term, a.Cut, a.Phase = twin.Term, twin.Cut, ownership.Phase_PHASE_UNDOING
 		a.Outbox.StrandPast(twin.Cut, ownership.Term(twin.Term))
