@@ -55,6 +55,10 @@ Each allowance was then reviewed apart from its making. All were needed, and fou
 | Rivals, and two writers, after any `confirm_down` against a ruler | It was not refused; for two writers, the witness had not heard of it by the return |
 | A cut is not judged at all while any message is delayed anywhere | It is judged from when the last delayed message has crossed the link |
 
+The third had hidden another way to rivals, which seed 3883 then showed. A ruler is wiped and re-seeded, and later is given back its
+disks from before. They hold a takeover with the higher term, so they win, and a write that was called `stranded` survives. What was
+written meanwhile goes to the ledger. The simulator now declares that case, and no other, as rivals.
+
 ## Can it fail?
 
 Bugs planted by hand, each on 300 seeds:
