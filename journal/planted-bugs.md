@@ -34,7 +34,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
 | P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
 | P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
-| P6 | let a stale replica vote | replica: `TestRandomFaults` |  |
+| P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
 | P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |
 
@@ -52,6 +52,9 @@ longer noticed a few commits later. The eleven tests marked new were written for
   take. That one is checked by arithmetic.
 - **It takes too long or too much.** No simulated run lasts the hour after which keys expire, and few restore old disks that
   lack only what never crossed the link.
+
+A catch by random faults is luck, and luck moves with the code. `TestRandomFaults` caught the stale vote until
+`658fdb1`, after which no test of `replica` did. That one too now has a test written for it.
 
 ## Fuzzing
 

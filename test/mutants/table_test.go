@@ -144,7 +144,7 @@ var mutants = []mutant{
 	{
 		"let a stale replica vote",
 		[]edit{{"replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {", "if false {"}},
-		catcher{"internal/core/replica", "TestRandomFaults"},
+		catcher{"internal/core/replica", "TestACopyVotesOnlyForALogThatReachesItsFloor"},
 	},
 	{
 		"compare logs with a mere majority",

@@ -194,6 +194,35 @@ func TestACopyGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
 	}
 }
 
+// The wiped copy may have acknowledged the very entry that the candidate lacks.
+func TestACopyVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
+	c := running(t, 3, 1)
+	c.write(3)
+	c.settle()
+	b, best := c.node("b"), c.leader(0).group.log.last()
+	c.wipe(b)
+	c.start(b)
+	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+
+	g, short := b.lists[0].group, position{best.term, best.index - 1}
+	if short.before(g.log.last()) {
+		t.Fatal("it has caught up already, so Raft itself would refuse")
+	}
+	g.forgetLeader()
+	votesFor := func(last position) bool {
+		g.receive(b.host.peer("c"), envelope{message: &raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), Term: new(g.term() + 1), LogTerm: &last.term, Index: &last.index,
+		}})
+		return g.node.BasicStatus().GetVote() == raftID("c")
+	}
+	if votesFor(short) {
+		t.Fatal("it voted for a log that lacks a committed entry")
+	}
+	if !votesFor(best) {
+		t.Fatal("it refused a log that has them all")
+	}
+}
+
 // A voter whose promotion is in a log may already have made a quorum with the copy that was wiped.
 func TestAVoterThatMayHaveBeenAddedIsWaitedFor(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
