@@ -22,3 +22,11 @@ None lost an acknowledged write. Two gave a wrong answer.
 
 With two sites and the link cut, the same stall of the whole machine let the lease lapse, and the region stayed
 fenced. That is the rule that makes a frozen region safe, and the way out is `vouch`.
+
+## A frozen node queued far writes
+
+One round of 96 (`witness 19404`) had East frozen from before a cut until after it. Its clients sent far writes, gave up
+after 6 s and hung up. When East woke it read them from its sockets as if they were new, and forwarded them over the healed
+link. Every expiry inside the cluster had held; the queue was the kernel's, in front of the first clock reading. A node now
+notices that it was frozen, and for two seconds waits a moment before each write to see whether its caller has hung up
+(`api/thaw.go`). That covers HTTP and unary gRPC. The Go client keeps its stream open, and reports such a write as unknown.

@@ -82,6 +82,10 @@ func (s *Server) answered(p *pass, response *pb.Response, held int) (_ *pb.Respo
 
 // call serves one request on the caller's goroutine, and gives the response to deliver.
 func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
+	if request.Writes() && s.thaw.abandoned(ctx) {
+		deliver(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before the write began").Response())
+		return
+	}
 	p, refusal := s.admit(caller, request, time.Now())
 	if refusal != nil {
 		deliver(refusal.Response())

@@ -60,6 +60,7 @@ type Server struct {
 	keyring   *auth.Keyring
 	gates     gates
 	meter     *meter
+	thaw      thaw
 	unsent    atomic.Int64 // bytes of answers that clients have yet to take
 	tokenless atomic.Int64 // open gRPC calls that needed no token
 
@@ -83,6 +84,7 @@ func New(config Config) *Server {
 		stopped: make(chan struct{}),
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
+	go s.thaw.watch(s.draining)
 	s.meter = newMeter(config.Registry, &s.gates)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue
