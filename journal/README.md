@@ -18,7 +18,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 ## Speed and size
 
 - [The slowest percent of writes](the-slowest-percent.md): where it came from, on separate machines
-- [The loop and the transport](transport.md): fine timers, who writes to the socket, and resuming after a cut
+- [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
+- [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
 - [The Raft log](raft-log.md): in Pebble, or on its own
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers

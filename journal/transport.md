@@ -51,5 +51,16 @@ advertised address is used to answer.
 Dialling on demand was a wrong guess for the link: the first far write on a real cluster took **287 ms**, three round trips to connect
 and one to write. The mirror's heartbeats now keep the lanes of far writes and log entries open. An idle connection sends nothing.
 
-gRPC streams between nodes were not built, so there is no comparison. At 1,000 writes and 8,000 reads a second on six nodes, reading and
-writing peers' sockets, TLS included, was 13 to 18% of a node's CPU.
+## gRPC streams against plain frames
+
+Commit `dca4897` carries each lane in one gRPC stream, over the same connections, handshake and TLS, with fixed windows. The next commit
+takes it out. Six nodes on eight cores of a quiet machine, at a tenth of the peak, three runs of six seconds each in turn:
+
+| | CPU, µs an operation | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| Frames | 110 (109-126) | 3.2 (3.1-3.8) | 7.1 (6.4-8.9) |
+| gRPC | 116 (109-124) | 3.4 (3.1-3.7) | 7.4 (6.5-9.2) |
+
+We expected gRPC to lose, and it is a tie. Messages are batches already, so the cost is the packet and not its framing, and on
+[one thread](waking-up.md) two more goroutines on the way cost next to nothing. Frames stay because gRPC would replace only the framing, with more
+code, and because its writer is a goroutine, which a busy loop keeps waiting (above). The two were not compared at the peak or on separate machines.
