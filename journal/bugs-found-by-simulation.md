@@ -77,6 +77,6 @@ smoke test; run thousands before trusting a change to the protocol.
 
 ## How far it has run
 
-Seeds 1 to 10,000 have each been run, but across several commits, with mends in between. In the last pass over them 9
-failed, and all 9 are above. That is about one in a thousand, so new seeds should be expected to find more. A clean
-run of 10,000 on one commit is still to do.
+Three whole passes over seeds 1 to 10,000 failed 9, then 1 (seed 8590), then none. Seeds 10,001 to 20,000, which had never
+been run, then passed at the first try; [docs/testing.md](../docs/testing.md) has the commits. A change to the core's timing
+deals every seed a new run, and one such change exposed seed 3883, so a clean pass speaks only for its own commit.
