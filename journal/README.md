@@ -27,8 +27,6 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
-- [Waiting in front of Raft](admission.md): how an overload cost a lease, and the lanes that prevent it
-- [Pacing catch-up](pacing-catch-up.md): a fixed rate against one that follows the clients' latency
 - [The client](client-and-packets.md): few packets, and no timer for each call
 
 ## Interfaces
@@ -47,5 +45,4 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
-- [A first day](a-first-day.md): what tripped a newcomer who had only the documents
 - [A fair PostgreSQL](postgresql-peer.md): how the system that we compare with is set up

@@ -7,7 +7,7 @@ two-core machines with a write p50 of 17 ms and a p99 of 60 ms, on 21 server cor
 Every figure below is the peak's traffic on those machines, one run each. The machines are virtual,
 share their hosts, and differ from each other, and from minute to minute, by a factor of two or three.
 So only large differences mean anything. Runs of 20 s on little data were used to try things quickly;
-`docs/performance.md` has the long ones.
+[performance.md](../docs/performance.md) has the long ones.
 
 ## What a node's two cores were doing
 
@@ -69,4 +69,5 @@ client passes over a copy that answers half as slowly again as another (`client/
 The first version kept leadership away for a minute. The simulator's fault tests rightly refused
 that after a disk had been slow for a moment, so a node is now tried again after two seconds, and
 four times later after each relapse. Averaging over 4 s instead of 1 s gave 49 ms in the one run tried.
+The longer runs that followed gave 29 to 40 ms, on other machines and with five clusters sharing their hosts, so 22.5 was a good day.
 A handover is not free: far writes in flight wait for the twins to meet again, which shows at p99.9.
