@@ -45,4 +45,5 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
+- [An outside audit](an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [A fair PostgreSQL](postgresql-peer.md): how the system that we compare with is set up
