@@ -12,8 +12,10 @@ PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 build:
 	go build -o bin/homeport ./cmd/homeport
 
+generate: OUTPUT := .
 generate:
-	go tool -modfile=tools/go.mod buf generate
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT)
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template buf.gen.nocopy.yaml
 
 # Needs Go, and a C compiler for the race detector.
 test: generated lint unit simulated processes
@@ -44,7 +46,7 @@ lint:
 # Fails if `make generate` would change a file.
 generated:
 	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
-	go tool -modfile=tools/go.mod buf generate --output "$$fresh" && \
+	$(MAKE) --silent generate OUTPUT="$$fresh" && \
 	for file in $$( (cd "$$fresh" && find . -type f; git -C "$(CURDIR)" ls-files '*.pb.go') ); do \
 		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make generate"; exit 1; }; \
 	done
