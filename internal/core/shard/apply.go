@@ -135,6 +135,7 @@ func (c *change) execute(command *shardpb.Command) Result {
 
 // finish stores what was changed in memory, once for the whole batch.
 func (c *change) finish() {
+	c.sealRuns()
 	for _, t := range c.drafts {
 		if key := c.named(tableTenants, t.name); t.draft.exists() {
 			c.scratch = t.draft.appendTo(c.scratch[:0])

@@ -3,7 +3,6 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -80,11 +79,11 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
-	undo := codec.Encode(&shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset})
+	undo := &shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset}
 	c.supersedeNamesakes(e)
 	c.attachDictionaries(e)
 	offset = c.append(e)
-	c.set(c.undo(offset), undo)
+	c.keepUndo(offset, undo)
 	return offset
 }
 

@@ -38,11 +38,23 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 		log.Spans = append(log.Spans, &ownership.Span{First: log.End, Incarnation: e.Incarnation, Term: e.Term})
 		c.restated = true
 	}
-	c.set(c.entry(origin, log.End), raw)
+	if origin == c.here {
+		c.add(&c.shard.tails.outbox, log.End, raw)
+	} else {
+		c.add(&c.shard.tails.inbox, log.End, raw)
+	}
 	if c.shard.status.Leading {
 		c.shard.logged += uint64(len(raw))
 	}
 	return log.End
+}
+
+// lastWritten returns when a log's last entry was, or zero if that has been trimmed.
+func (c *change) lastWritten(origin pb.Region) (unixMs int64) {
+	c.sealRuns()
+	var last shardpb.Entry
+	c.check(last.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, c.account.Log(origin).End)))
+	return last.UnixMs
 }
 
 // enact gives an entry its effect, the same in the region that wrote it and in the other.

@@ -15,6 +15,7 @@ func FuzzStoredValue(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, b []byte) {
 		parseRecord(b)
 		parseRow(b)
+		parseRun(1, b)
 		parseReceipt(b)
 		(&sieve{}).addKey(b)
 	})

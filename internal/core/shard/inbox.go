@@ -9,7 +9,7 @@ import (
 )
 
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
-// entry, so position and data are one commit, and a batch sent twice is refused the second time.
+// run, so position and data are one commit, and a batch sent twice is refused the second time.
 func (c *change) receive(b *shardpb.Batch) Result {
 	a := c.account
 	switch {

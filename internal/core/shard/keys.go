@@ -18,11 +18,11 @@ const (
 	tableDictionaries table = 'd' // ID: dictionary
 	tableHistory      table = 'h' // tenant: its latest epochs
 	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
-	tableLog          table = 'l' // origin, offset: Entry
+	tableLog          table = 'l' // origin, offset: a run of Entry
 	tableRecords      table = 'r' // tenant, 0, key: record
 	tableState        table = 's' // State
 	tableTenants      table = 't' // tenant: row
-	tableUndo         table = 'u' // offset in the outbox: Undo
+	tableUndo         table = 'u' // offset in the outbox: a run of Undo
 	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
 	tableLedger       table = 'x' // itemName: Item
 )
@@ -42,19 +42,14 @@ func (k keys) record(tenant, key string) []byte {
 	return append(append(b, 0), key...)
 }
 
-func (k keys) entry(origin pb.Region, offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(k.start(tableLog, 9), byte(origin)), offset)
-}
-
-func (k keys) undo(offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(k.start(tableUndo, 8), offset)
-}
+func (k keys) log(origin pb.Region) series { return append(k.start(tableLog, 1), byte(origin)) }
+func (k keys) undos() series               { return k.start(tableUndo, 0) }
 
 func (k keys) dictionaryKey(id packing.ID) []byte {
 	return binary.BigEndian.AppendUint32(k.start(tableDictionaries, 4), uint32(id))
 }
 
-// offsetOf reads the offset that ends an entry's key.
+// offsetOf reads the offset that ends a run's key.
 func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func (k keys) receipt(generation uint32, h keyHash) []byte {

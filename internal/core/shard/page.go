@@ -7,9 +7,11 @@ type page struct{ items, bytes int }
 
 func newPage(limit uint32) page { return page{limits.Page(limit), limits.PageBytes} }
 
+func (p *page) full() bool { return p.items <= 0 || p.bytes <= 0 }
+
 // take makes room for an item, if there is any left.
 func (p *page) take(size int) bool {
-	if p.items <= 0 || p.bytes <= 0 {
+	if p.full() {
 		return false
 	}
 	p.items, p.bytes = p.items-1, p.bytes-size

@@ -1,24 +1,27 @@
 package shard
 
 import (
-	"bytes"
-
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// entries returns an unbroken run of a log from first on, which is empty if first has been trimmed.
-func (r *reading) entries(origin pb.Region, first, last uint64, items, size int) (run [][]byte) {
-	p := page{items, size}
-	r.scan(r.entry(origin, first), r.entry(origin, last+1), func(key, value []byte) bool {
-		if offsetOf(key) != first+uint64(len(run)) || !p.take(len(value)) {
-			return false
+// entries returns a log from first on, with no gap, or nothing if first has been trimmed.
+func (r *reading) entries(origin pb.Region, first, last uint64, items, size int) (entries [][]byte) {
+	if first <= r.view.Log(origin).Trimmed {
+		return nil
+	}
+	next, room := first, page{items, size}
+	r.runs(r.log(origin), first, func(in run) bool {
+		for _, raw := range in.from(next) {
+			if next > last || !room.take(len(raw)) {
+				return false
+			}
+			entries, next = append(entries, raw), next+1
 		}
-		run = append(run, bytes.Clone(value))
-		return true
+		return in.holds(next-1) && next <= last && !room.full()
 	})
-	return run
+	return entries
 }
 
 // ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"fmt"
-
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -22,33 +19,20 @@ func (c *change) undoStep() {
 		return
 	}
 	c.restated = true
-	for entries, size := 0, 0; entries < UndoStepEntries && size < undoStepBytes && c.err == nil; entries++ {
-		stranding, offset := a.Outbox.NextToUndo()
-		if stranding == nil {
-			a.Phase = ownership.Phase_PHASE_SOUND
-			c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut})
+	outbox := c.unwind()
+	stranding, offset := a.Outbox.NextToUndo()
+	for room := (page{UndoStepEntries, undoStepBytes}); stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
+		e, size := outbox.take(offset)
+		if c.err != nil {
 			return
 		}
-		size += c.undoEntry(stranding, offset)
+		c.retract(e)
+		c.file(stranding, a.Position(c.here, offset), e)
 		stranding.ToUndo--
+		room.take(size)
 	}
-}
-
-func (c *change) undoEntry(in *ownership.Stranding, offset uint64) (size int) {
-	e, key := &shardpb.Entry{}, c.entry(c.here, offset)
-	found := c.load(key, e)
-	if found && e.Kind == shardpb.Kind_KIND_WRITE {
-		e.Undo = &shardpb.Undo{}
-		found = c.load(c.undo(offset), e.Undo)
+	if outbox.close(); stranding == nil {
+		a.Phase = ownership.Phase_PHASE_SOUND
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut})
 	}
-	if !found {
-		c.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, c.account.UndoFloor))
-		return 0
-	}
-	// From now on the entry carries what it overwrote, for the other region's ledger.
-	raw := codec.Encode(e)
-	c.set(key, raw)
-	c.retract(e)
-	c.file(in, c.account.Position(c.here, offset), e)
-	return len(raw)
 }

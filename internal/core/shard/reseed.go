@@ -38,13 +38,13 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		log := r.view.Log(origin)
+		log, undos := r.view.Log(origin), r.undoReader()
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		for i, raw := range r.entries(origin, first, log.End, UndoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
-			if undo := (&shardpb.Undo{}); e.Undo == nil && origin == s.region && r.load(r.undo(p.Offset), undo) {
-				e.Undo = undo
+			if e.Undo == nil && origin == s.region {
+				e.Undo = undos.undoOf(p.Offset)
 			}
 			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
 			r.loosen(e)
@@ -171,6 +171,7 @@ func (c *change) seed(s *shardpb.Seed) Result {
 
 func (c *change) wipe() {
 	a, state := c.account, c.state
+	c.sealRuns()
 	c.deleteRange(c.keys, past(c.keys))
 	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
 	state.Dictionary, state.SentDictionaries = 0, nil
@@ -188,9 +189,8 @@ func (c *change) abandonReseed(incarnation uint64) *pb.LossWindow {
 		state.Takeovers, state.Milestones, state.Orders = nil, nil, nil
 	}
 	a.Incarnation, a.Cut, state.NextPiece = incarnation, a.Inbox.End, 0
-	var last shardpb.Entry // which may have been trimmed; then the window has no known start
-	c.load(c.entry(c.here.Other(), a.Inbox.End), &last)
-	return &pb.LossWindow{Log: pb.LogName(c.here.Other(), c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: last.UnixMs, ToUnixMs: c.unixMs}
+	other := c.here.Other()
+	return &pb.LossWindow{Log: pb.LogName(other, c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: c.lastWritten(other), ToUnixMs: c.unixMs}
 }
 
 // adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
@@ -205,11 +205,10 @@ func (c *change) adopt(ruler *shardpb.State) {
 	c.reloadTenants()
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {
-		var last shardpb.Entry // which may have been trimmed; then the window has no known start
 		if loss.Log == pb.LogName(c.here, c.shard.ID) {
-			c.load(c.entry(c.here, a.Outbox.End), &last)
+			loss.FromUnixMs = c.lastWritten(c.here)
 		}
-		loss.FromUnixMs, loss.ToUnixMs = last.UnixMs, c.takeover(a.Term).GetUnixMs()
+		loss.ToUnixMs = c.takeover(a.Term).GetUnixMs()
 	}
 	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
 }

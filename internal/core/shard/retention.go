@@ -50,17 +50,9 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 }
 
-// raiseUndoFloor drops what undoes the entries that the other region has: no cut can fall below them.
-func (c *change) raiseUndoFloor(offset uint64) {
-	if a := c.account; offset > a.UndoFloor {
-		c.deleteRange(c.undo(a.UndoFloor+1), c.undo(offset+1))
-		a.UndoFloor = offset
-	}
-}
-
 func (c *change) trim(origin pb.Region, through uint64) {
 	if log := c.account.Log(origin); through > log.Trimmed {
-		c.deleteRange(c.entry(origin, log.Trimmed+1), c.entry(origin, through+1))
+		c.drop(c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}
 }

@@ -33,6 +33,7 @@ type Shard struct {
 	status  replica.Status
 	state   *shardpb.State
 	tenants tenants
+	tails   tails
 	applied *change // between Apply and Applied
 
 	sieve  *sieve
@@ -82,6 +83,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, cache *Cach
 		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
 	}
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
+	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
 	s.ahead.Store(&view{})
 	s.publish()
 	return s
@@ -137,7 +139,7 @@ func (s *Shard) Load() error {
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := s.Account().Log(origin)
-		src.iterate(s.keys.entry(origin, log.End), s.keys.entry(origin, math.MaxUint64), func(it *pebble.Iterator) {
+		src.iterate(s.keys.log(origin).key(log.End), s.keys.log(origin).key(math.MaxUint64), func(it *pebble.Iterator) {
 			// The pieces of a snapshot bring entries before they bring the state that describes them.
 			if it.Last() && s.state.NextPiece == 0 {
 				log.End = offsetOf(it.Key())

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// The logs and the undo are series: items numbered by offset, added at one end and dropped at the other.
+// The store charges by the key, so a series is kept in runs. A run is consecutive items, each after its
+// length, under the offset of the last. So the first key at or after an offset holds that offset's
+// item, and the last key is the series' end.
+//
+// Where a run ends depends on what a copy happened to apply together, and a run goes only with its last
+// item. So copies differ in their runs, and in how many dropped items they still hold. Neither may show.
+
+// runBytes ends a run. To read one item is to read this much.
+const runBytes = 16 << 10
+
+// series is what the keys of its runs start with.
+type series []byte
+
+func (s series) key(offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(s), offset)
+}
+
+// run is a stored run, taken apart.
+type run struct {
+	first uint64
+	items [][]byte
+}
+
+// parseRun keeps the value. One that is damaged gives no items.
+func parseRun(last uint64, value []byte) (r run) {
+	for len(value) > 0 {
+		var size uint64
+		if value = uvarints(value, &size); value == nil || size > uint64(len(value)) {
+			return run{}
+		}
+		r.items, value = append(r.items, value[:size:size]), value[size:]
+	}
+	r.first = last + 1 - uint64(len(r.items))
+	return r
+}
+
+func (r run) holds(offset uint64) bool { return offset-r.first < uint64(len(r.items)) }
+
+// from returns the items from an offset on, or none if the run does not hold it.
+func (r run) from(offset uint64) [][]byte {
+	if !r.holds(offset) {
+		return nil
+	}
+	return r.items[offset-r.first:]
+}
+
+// runs visits a series' runs from the one that would hold an offset, until visit returns false.
+func (s *source) runs(in series, offset uint64, visit func(run) bool) {
+	s.scan(in.key(offset), in.key(math.MaxUint64), func(key, value []byte) bool {
+		return visit(parseRun(offsetOf(key), bytes.Clone(value)))
+	})
+}
+
+// cursor finds a series' items, and goes to the store only when it leaves a run.
+type cursor struct {
+	series series
+	run
+}
+
+// itemAt returns the item at an offset, or nil.
+func (s *source) itemAt(c *cursor, offset uint64) []byte {
+	if !c.holds(offset) {
+		s.runs(c.series, offset, func(r run) bool {
+			c.run = r
+			return false
+		})
+	}
+	if items := c.from(offset); items != nil {
+		return items[0]
+	}
+	return nil
+}
+
+// tail is the run that is being added to, which the store does not have until it is sealed.
+type tail struct {
+	series series
+	last   uint64
+	bytes  []byte
+}
+
+// tails are those of a shard's three series. All are sealed by the end of a change.
+type tails struct{ outbox, inbox, undo tail }
+
+func (c *change) add(t *tail, offset uint64, item []byte) {
+	if offset != t.last+1 || len(t.bytes)+len(item) > runBytes {
+		c.seal(t)
+	}
+	t.last, t.bytes = offset, append(binary.AppendUvarint(t.bytes, uint64(len(item))), item...)
+}
+
+func (c *change) seal(t *tail) {
+	if len(t.bytes) > 0 {
+		c.set(t.series.key(t.last), t.bytes)
+	}
+	if t.bytes = t.bytes[:0]; cap(t.bytes) > 2*runBytes {
+		t.bytes = nil
+	}
+}
+
+// sealRuns must come before a change reads a series, or drops from one.
+func (c *change) sealRuns() {
+	t := &c.shard.tails
+	c.seal(&t.outbox)
+	c.seal(&t.inbox)
+	c.seal(&t.undo)
+}
+
+// drop removes the runs that end after one offset and no later than another.
+func (c *change) drop(from series, after, through uint64) {
+	c.sealRuns()
+	c.deleteRange(from.key(after+1), from.key(through+1))
+}
