@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -89,7 +90,7 @@ func TestAPeerThatBreaksTheRulesIsHungUpOn(t *testing.T) {
 		{"the other region speaks Raft", protocolVersion, machine.West, header(machine.TopicRaft, 0), "west may not send raft"},
 		{"a region mirrors to itself", protocolVersion, machine.East, header(machine.TopicMirror, 0), "east may not send mirror"},
 		{"a message is too large", protocolVersion, machine.East, header(machine.TopicRaft, limits.MessageBytes+1), "over the limit"},
-		{"another version", protocolVersion + 1, machine.East, header(machine.TopicRaft, 0), "protocol version 2"},
+		{"another version", protocolVersion + 1, machine.East, header(machine.TopicRaft, 0), fmt.Sprint("protocol version ", protocolVersion+1)},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			a := start(t, "east-0", machine.East)
