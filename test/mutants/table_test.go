@@ -22,8 +22,13 @@ var mutants = []mutant{
 	},
 	{
 		"trim ahead of the other region",
-		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, a.UndoFloor)", "oldest.OutboxEnd"}},
+		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, c.unneeded())", "oldest.OutboxEnd"}},
 		catcher{"internal/core", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
+	},
+	{
+		"trim an entry that an undo refers to",
+		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, c.unneeded())", "min(oldest.OutboxEnd, a.UndoFloor)"}},
+		catcher{"internal/core/shard", "TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo"},
 	},
 	{
 		"merge a stranded write",

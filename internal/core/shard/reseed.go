@@ -38,13 +38,13 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		log, undos := r.view.Log(origin), r.undoReader()
+		log, undos := r.view.Log(origin), r.undoReader(s.region)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		for i, raw := range r.entries(origin, first, log.End, UndoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
-			if e.Undo == nil && origin == s.region {
-				e.Undo = undos.undoOf(p.Offset)
+			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
+				e.Undo = undos.undoOf(p.Offset, e)
 			}
 			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
 			r.loosen(e)
@@ -176,6 +176,7 @@ func (c *change) wipe() {
 	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, state.StrandedOpen = 0, 0, 0
+	state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0
 	c.shard.sieve = &sieve{}
 	c.reloadTenants()
 }

@@ -35,7 +35,7 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 	c.raiseUndoFloor(t.Delivered)
 	if oldest := state.Milestones[0]; expired(oldest) {
-		c.trim(c.here, min(oldest.OutboxEnd, a.UndoFloor))
+		c.trim(c.here, min(oldest.OutboxEnd, c.unneeded()))
 		c.trim(c.here.Other(), oldest.InboxEnd)
 	}
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {

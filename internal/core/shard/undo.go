@@ -2,43 +2,98 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A write's undo has the records that it overwrote. In a cut most of those were themselves written
+// during the cut, and their documents are in the outbox. Such a record is kept without its document,
+// as a reference to the entry that it names anyway.
+//
+// That entry may be delivered while the one that refers to it is not, and is then stranded. So the
+// outbox is trimmed only behind what any undo may still refer to.
+const (
+	// farthestReference, in entries, lets a long backlog free its disk as it drains.
+	farthestReference = 1 << 16
+	// A reference is followed by reading a whole entry, so a larger commit keeps copies.
+	mostReferences = 16
 )
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
 func (c *change) keepUndo(offset uint64, undo *shardpb.Undo) {
+	for i, stored := range undo.Before {
+		r := parseRecord(stored)
+		if r.origin == c.here && r.offset > c.account.UndoFloor && offset-r.offset <= farthestReference && len(undo.Before) <= mostReferences {
+			undo.Before[i] = stored[:len(stored)-len(r.packed)]
+		}
+	}
 	c.add(&c.shard.tails.undo, offset, codec.Encode(undo))
 }
 
 // raiseUndoFloor drops what undoes the entries that the other region has: no cut can fall below them.
 func (c *change) raiseUndoFloor(offset uint64) {
-	if a := c.account; offset > a.UndoFloor {
+	a, state := c.account, c.state
+	if offset > a.UndoFloor {
 		c.drop(c.undos(), a.UndoFloor, offset)
 		a.UndoFloor = offset
 	}
+	// An undo refers only above the floor of its time. So once all that were made before some
+	// moment are dropped, nothing refers to what was then delivered.
+	if a.UndoFloor >= state.NotedEnd {
+		state.Unreferenced, state.NotedFloor, state.NotedEnd = state.NotedFloor, a.UndoFloor, a.Outbox.End
+	}
+	if a.UndoFloor >= a.Outbox.End {
+		state.Unreferenced = a.UndoFloor
+	}
+}
+
+// unneeded returns the offset through which the outbox is needed neither to send nor to undo.
+func (c *change) unneeded() uint64 {
+	return max(c.state.Unreferenced, max(c.account.UndoFloor, farthestReference)-farthestReference)
 }
 
 // undoReader reads what undoes the entries of an outbox.
 type undoReader struct {
 	*source
-	undo cursor
+	undo, referred cursor
+	followed       int // bytes of the entries that were referred to
 }
 
-func (s *source) undoReader() undoReader {
-	return undoReader{source: s, undo: cursor{series: s.undos()}}
+func (s *source) undoReader(here pb.Region) undoReader {
+	return undoReader{source: s, undo: cursor{series: s.undos()}, referred: cursor{series: s.log(here)}}
 }
 
-// undoOf returns what undoes the write at an offset, or nil if that is gone.
-func (r *undoReader) undoOf(offset uint64) *shardpb.Undo {
-	raw := r.itemAt(&r.undo, offset)
-	if raw == nil {
+// undoOf returns what undoes the write at an offset, with whole records, or nil if that is gone.
+func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry) *shardpb.Undo {
+	undo := &shardpb.Undo{}
+	if r.check(undo.UnmarshalVTUnsafe(r.itemAt(&r.undo, offset))); len(undo.Before) != len(write.Ops) {
 		return nil
 	}
-	undo := &shardpb.Undo{}
-	r.check(undo.UnmarshalVTUnsafe(raw))
+	for i, stored := range undo.Before {
+		if before := parseRecord(stored); len(stored) > 0 && len(before.packed) == 0 {
+			if before.packed = r.written(before.offset, write.Ops[i].Key); before.packed == nil {
+				return nil
+			}
+			undo.Before[i] = slices.Concat(stored, before.packed)
+		}
+	}
 	return undo
+}
+
+// written returns the document that an entry of the outbox left under a key.
+func (r *undoReader) written(offset uint64, key string) []byte {
+	e, raw := &shardpb.Entry{}, r.itemAt(&r.referred, offset)
+	r.check(e.UnmarshalVTUnsafe(raw))
+	r.followed += len(raw)
+	for _, op := range slices.Backward(e.Ops) {
+		if op.Key == key {
+			return op.Value
+		}
+	}
+	return nil
 }
 
 // unwinding goes back through the outbox, and leaves each write carrying what it overwrote, for the
@@ -51,24 +106,25 @@ type unwinding struct {
 
 func (c *change) unwind() *unwinding {
 	c.sealRuns()
-	return &unwinding{undoReader: c.undoReader(), c: c, outbox: cursor{series: c.log(c.here)}}
+	return &unwinding{undoReader: c.undoReader(c.here), c: c, outbox: cursor{series: c.log(c.here)}}
 }
 
-// take returns an entry with its undo, and its size with that. If it fails, so has the change.
+// take returns an entry with its undo, and how many bytes that took. If it fails, so has the change.
 func (u *unwinding) take(offset uint64) (e *shardpb.Entry, size int) {
 	if !u.outbox.holds(offset) {
 		u.close()
 	}
 	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
 	if u.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
-		if e.Undo = u.undoOf(offset); raw == nil || e.Undo == nil {
+		if e.Undo = u.undoOf(offset, e); raw == nil || e.Undo == nil {
 			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.account.UndoFloor))
 			return nil, 0
 		}
 		raw = codec.Encode(e)
 		u.outbox.from(offset)[0] = raw
 	}
-	return e, len(raw)
+	size, u.followed = len(raw)+u.followed, 0
+	return e, size
 }
 
 // close stores the run that was being gone through. It has grown, and may now make several.

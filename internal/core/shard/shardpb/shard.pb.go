@@ -1321,7 +1321,8 @@ func (x *Entry) GetLoss() *homeportv1.LossWindow {
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each operation, the stored record. Empty if there was none.
+	// For each operation, the stored record. Empty if there was none. Until the entry is stranded, one
+	// without a document refers to the entry that put it.
 	Before [][]byte `protobuf:"bytes,1,rep,name=before,proto3" json:"before,omitempty"`
 	// The tenant's previous entry.
 	LastOrigin    homeportv1.Region `protobuf:"varint,2,opt,name=last_origin,json=lastOrigin,proto3,enum=homeport.v1.Region" json:"last_origin,omitempty"`
@@ -1701,6 +1702,11 @@ type State struct {
 	NextPiece   uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// No undo refers to this entry of the outbox, or an earlier one.
+	Unreferenced uint64 `protobuf:"varint,22,opt,name=unreferenced,proto3" json:"unreferenced,omitempty"`
+	// The undo floor and the end of the outbox, at one moment.
+	NotedFloor uint64 `protobuf:"varint,23,opt,name=noted_floor,json=notedFloor,proto3" json:"noted_floor,omitempty"`
+	NotedEnd   uint64 `protobuf:"varint,24,opt,name=noted_end,json=notedEnd,proto3" json:"noted_end,omitempty"`
 	// What the leader packs with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -1846,6 +1852,27 @@ func (x *State) GetNextPiece() uint64 {
 func (x *State) GetOwedBytes() uint64 {
 	if x != nil {
 		return x.OwedBytes
+	}
+	return 0
+}
+
+func (x *State) GetUnreferenced() uint64 {
+	if x != nil {
+		return x.Unreferenced
+	}
+	return 0
+}
+
+func (x *State) GetNotedFloor() uint64 {
+	if x != nil {
+		return x.NotedFloor
+	}
+	return 0
+}
+
+func (x *State) GetNotedEnd() uint64 {
+	if x != nil {
+		return x.NotedEnd
 	}
 	return 0
 }
@@ -2203,7 +2230,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xc3\x05\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xa5\x06\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2225,7 +2252,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12\x1e\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12\"\n" +
+	"\funreferenced\x18\x16 \x01(\x04R\funreferenced\x12\x1f\n" +
+	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
+	"notedFloor\x12\x1b\n" +
+	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +

@@ -647,6 +647,9 @@ func (m *State) CloneVT() *State {
 	r.Snapshot = m.Snapshot
 	r.NextPiece = m.NextPiece
 	r.OwedBytes = m.OwedBytes
+	r.Unreferenced = m.Unreferenced
+	r.NotedFloor = m.NotedFloor
+	r.NotedEnd = m.NotedEnd
 	r.Dictionary = m.Dictionary
 	if rhs := m.Account; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
@@ -2328,6 +2331,27 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.NotedEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotedEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.NotedFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotedFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Unreferenced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unreferenced))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.InboxCommon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxCommon))
 		i--
@@ -3420,6 +3444,15 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.InboxCommon != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InboxCommon))
+	}
+	if m.Unreferenced != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreferenced))
+	}
+	if m.NotedFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotedFloor))
+	}
+	if m.NotedEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotedEnd))
 	}
 	if m.Dictionary != 0 {
 		n += 6
@@ -7318,6 +7351,63 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InboxCommon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreferenced", wireType)
+			}
+			m.Unreferenced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreferenced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedFloor", wireType)
+			}
+			m.NotedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedEnd", wireType)
+			}
+			m.NotedEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11672,6 +11762,63 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InboxCommon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreferenced", wireType)
+			}
+			m.Unreferenced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreferenced |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedFloor", wireType)
+			}
+			m.NotedFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedEnd", wireType)
+			}
+			m.NotedEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

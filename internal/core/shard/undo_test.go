@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// putAll proposes its writes together, so that they share runs.
+func (l *lone) putAll(n int, op func(i int) (key, document string)) {
+	applied := 0
+	for i := range n {
+		key, document := op(i)
+		commit := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: key, Value: []byte(document)}}}
+		l.Propose(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}}, func(r Result) {
+			if applied++; r.Response.GetError() != nil {
+				l.t.Fatal(r.Response)
+			}
+		})
+		if i%1000 == 999 || i == n-1 {
+			l.world.RunUntil(time.Second, func() bool { return applied > i })
+		}
+	}
+}
+
+func (l *lone) put(key, document string) {
+	l.putAll(1, func(int) (string, string) { return key, document })
+}
+
+func (l *lone) get(key string) string {
+	response, _ := l.Read(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: key}}})
+	return string(response.GetGet().GetValue())
+}
+
+// deliver gives the twin the outbox through an offset.
+func (l *lone) deliver(to *lone, through uint64) {
+	for next := to.Account().Inbox.End + 1; next <= through; next = to.Account().Inbox.End + 1 {
+		b := l.ReadBatch(next, 1<<20)
+		b.Entries = b.Entries[:min(uint64(len(b.Entries)), through+1-next)]
+		if e := to.receive(b); e != nil {
+			l.t.Fatal(e)
+		}
+	}
+}
+
+// age trims all that may be.
+func (l *lone) age(delivered uint64) {
+	for range 4 {
+		l.do(l.Tick(&shardpb.Tick{Term: l.Account().Term, ElapsedMs: 1000, Delivered: delivered}, 1))
+	}
+}
+
+func (l *lone) rejoin(ruler *lone) {
+	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler.Account().CloneVT(), Echo: l.Account().Incarnation}}})
+	for l.Account().Phase == ownership.Phase_PHASE_UNDOING {
+		l.do(&shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}})
+	}
+	ruler.deliver(l, ruler.Account().Outbox.End)
+	l.deliver(ruler, l.Account().Outbox.End)
+}
+
+func TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo(t *testing.T) {
+	for _, between := range []int{0, farthestReference - 1, farthestReference} {
+		east, west := twins(t)
+		east.put("a", `"first"`)
+		east.putAll(between, func(int) (string, string) { return "b", "1" })
+		cut := east.Account().Outbox.End
+		east.put("a", `"stranded"`)
+		east.deliver(west, cut)
+		east.age(cut)
+		if trimmed := east.Account().Outbox.Trimmed; between == farthestReference && trimmed != cut-farthestReference {
+			t.Errorf("with %d entries delivered, the outbox was trimmed through %d", cut, trimmed)
+		}
+		west.takeOver()
+		east.rejoin(west)
+		if got := east.get("a"); got != `"first"` {
+			t.Errorf("with %d entries between the two writes, the undo left %s", between, got)
+		}
+	}
+}
+
+// A run of stranded writes grows by what they overwrote, and the cut falls inside it.
+func TestARunIsUndoneInPart(t *testing.T) {
+	const writes, kept = 600, 100
+	east, west := twins(t)
+	document := func(i int) string { return fmt.Sprintf(`[%d,"%s"]`, i, strings.Repeat("x", i%200)) }
+	east.putAll(writes, func(i int) (string, string) { return fmt.Sprint(i % kept), document(i) })
+	cut := east.Account().Outbox.End - writes + kept
+	east.deliver(west, cut)
+	east.age(cut)
+	west.takeOver()
+	east.rejoin(west)
+	for _, l := range []*lone{east, west} {
+		response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "acme", Limit: writes}}})
+		items := response.GetListStranded().GetItems()
+		if len(items) != writes-kept {
+			t.Fatalf("%v has %d stranded writes: %v", l.region, len(items), response.GetError())
+		}
+		for i, item := range items {
+			if op := item.Ops[0]; string(op.Before) != document(i) || string(op.Value) != document(i+kept) || string(op.Current) != document(i%kept) {
+				t.Fatalf("%v's stranded write %d is %v", l.region, i, op)
+			}
+		}
+	}
+}
+
+func TestWhatIsTrimmedFromARunIsNotShown(t *testing.T) {
+	east, _ := twins(t)
+	east.putAll(farthestReference+100, func(int) (string, string) { return "a", "1" })
+	east.age(farthestReference + 50)
+	if east.ReadBatch(50, 1) != nil || east.ReadBatch(51, 1) == nil {
+		t.Fatalf("the outbox should begin at 51, and is trimmed through %d", east.Account().Outbox.Trimmed)
+	}
+}
