@@ -80,7 +80,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Admission: control, Directory: d, Lease: l, Mirror: link, Cache: shard.NewCache(cacheBytes), Traffic: c.Traffic,
 	})
 	host, err := replica.Open(m, replica.Config{
-		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes - cacheBytes, Resolve: d.Resolve,
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes - cacheBytes,
+		Resolve: d.Resolve, Handicap: link.Unreached,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,29 @@ func TestCut(t *testing.T) {
 			heal()
 			r.must(west, read(eastShop, "note", during.Token))
 			r.must(west, both)
+			r.finishUnharmed()
+		})
+	}
+}
+
+func TestOneMachinesBadLink(t *testing.T) {
+	t.Parallel()
+	for name, block := range map[string][2]string{
+		"it cannot send": {"east-0", "west"}, "it cannot hear": {"west", "east-0"}, "it misses one machine": {"east-0", "west-0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, local.Options{})
+			heal := r.block(block[0], block[1])
+			r.leadsNothing(east, "east-0")
+			for _, region := range regions {
+				for _, tenant := range allTenants(region.Other()) {
+					r.writeToBoth(region, tenant)
+				}
+			}
+			heal()
+			r.status(east, "has east-0 lead again", func(s *pb.StatusResponse) bool {
+				return slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Leader == "east-0" })
+			})
 			r.finishUnharmed()
 		})
 	}

@@ -24,7 +24,7 @@ func (r *run) planChores() {
 	}
 	kind := pick(r.plan, chores...)
 	for range 1 + r.plan.IntN(4) {
-		r.schedule(between(r.plan, 0, r.duration), kind)
+		r.schedule(r.plan, between(r.plan, 0, r.duration), kind)
 	}
 }
 

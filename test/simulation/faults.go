@@ -54,7 +54,7 @@ type fault struct {
 // planFaults draws every fault of the run, and when each node's disk is copied.
 func (r *run) planFaults() {
 	for at := between(r.plan, 0, 2*time.Second); at < r.duration; at += between(r.plan, 0, 2*r.faultGap) {
-		r.schedule(at, pick(r.plan, r.kinds...))
+		r.schedule(r.plan, at, pick(r.plan, r.kinds...))
 	}
 	for _, region := range regions {
 		// The copies of one region's disks are from one moment, or each from its own.
@@ -66,8 +66,19 @@ func (r *run) planFaults() {
 	}
 }
 
-func (r *run) schedule(at time.Duration, kind faultKind) {
-	f := &fault{run: r, kind: kind.name, rand: rand.New(rand.NewPCG(r.plan.Uint64(), 0))}
+// planBadLinks gives a run in three some bad links as well. They have their own random numbers, so
+// that the seeds that are kept still have every fault that they failed on.
+func (r *run) planBadLinks(plan *rand.Rand) {
+	if plan.IntN(3) != 0 {
+		return
+	}
+	for at := between(plan, 0, 5*time.Second); at < r.duration; at += between(plan, 0, 4*r.faultGap) {
+		r.schedule(plan, at, faultKind{"bad_link", (*fault).badLink})
+	}
+}
+
+func (r *run) schedule(plan *rand.Rand, at time.Duration, kind faultKind) {
+	f := &fault{run: r, kind: kind.name, rand: rand.New(rand.NewPCG(plan.Uint64(), 0))}
 	f.region = pick(f.rand, regions[:]...)
 	f.victim = pick(f.rand, r.nodes[f.region]...)
 	// Too short to notice, about an election, about a lease, or enough for a takeover.
@@ -158,6 +169,17 @@ func (f *fault) partitionPair() {
 		on = bothWays(on)
 	}
 	f.block(on)
+}
+
+// badLink parts one machine from the other region, or from one machine there, in one direction or both.
+func (f *fault) badLink() {
+	f.prolong()
+	other, whole, way := pick(f.rand, f.nodes[f.region.Other()]...), f.chance(0.5), pick(f.rand, "in", "out", "both")
+	f.note(f.kind, f.victim.name, "from", other.name, "and_its_region", whole, "way", way)
+	var out route = func(from, to machine.Peer) bool {
+		return from == f.victim.peer && (to == other.peer || whole && to.Site == other.peer.Site)
+	}
+	f.block(map[string]route{"in": reversed(out), "out": out, "both": bothWays(out)}[way])
 }
 
 func (f *fault) slowDisk() {

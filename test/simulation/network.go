@@ -72,6 +72,10 @@ func (n *network) delay(from, to machine.Peer) (d time.Duration) {
 	return d
 }
 
+func reversed(r route) route {
+	return func(from, to machine.Peer) bool { return r(to, from) }
+}
+
 func bothWays(r route) route {
 	return func(from, to machine.Peer) bool { return r(from, to) || r(to, from) }
 }

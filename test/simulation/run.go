@@ -41,6 +41,7 @@ type Result struct {
 // run is one simulated cluster with its clients and its faults.
 type run struct {
 	setting
+	seed  uint64
 	world *sim.World
 	log   *slog.Logger
 	// plan draws the setting and the faults; the world draws everything else.
@@ -91,7 +92,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 
 func newRun(seed uint64, logs slog.Handler) *run {
 	r := &run{
-		world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
+		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
 		fences: fences{ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{}},
 	}
@@ -141,6 +142,7 @@ func (r *run) form() {
 func (r *run) suffer() {
 	r.planFaults()
 	r.planChores()
+	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.watch()
 	r.clients.start()
 	r.world.Run(r.duration)

@@ -68,6 +68,7 @@ func New(m machine.Machine, geography directory.Geography, holder lease.Holder, 
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
 	machine.Every(m, pulsePeriod, mr.pulse)
+	machine.Every(m, probePeriod, mr.probe)
 	return mr
 }
 

@@ -29,6 +29,7 @@ type peer struct {
 	data, greetings *machine.Throttle
 	sent, beaten    machine.Instant
 	used            machine.Instant
+	reachedUntil    machine.Instant
 }
 
 func (mr *Mirror) peer(address machine.Peer) *peer {
@@ -112,6 +113,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	if e.YourLife == mr.m.Self().Life {
 		p.clock.observeRoundTrip(now.Sub(machine.Instant(e.YourClock)))
 	}
+	p.hearProbe(&e)
 	sent := p.clock.when(machine.Instant(e.Clock), now)
 	for _, h := range e.Hellos {
 		if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -139,10 +140,11 @@ func (s *stream) greet() {
 	hello := s.hello(false)
 	if s.heardWithin(searchAfter) {
 		s.peer.greet(hello)
-	} else if far := s.mirror.geography.Far(); far != nil && int(s.shard.ID) < len(far.Shards) {
-		for _, member := range far.Shards[s.shard.ID] {
-			s.mirror.peer(far.Members[member].Peer).greet(hello)
-		}
+		return
+	}
+	far := s.mirror.geography.Far()
+	for _, member := range copiesOf(far, replica.GroupID(s.shard.ID)) {
+		s.mirror.peer(far.Members[member].Peer).greet(hello)
 	}
 }
 

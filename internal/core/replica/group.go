@@ -19,6 +19,7 @@ type Group struct {
 	applied   *replicapb.Applied // replaced, never changed
 	placement []string           // nil until the host is told
 	status    Status
+	handicap  uint32
 
 	// node is nil while the copy is suspect, installing a snapshot, or being erased.
 	node   *raft.RawNode

@@ -22,10 +22,13 @@ func (g *Group) tendHandOver() bool {
 		return true
 	}
 	mustLeave := h.syncer.stalled() || g.unplaced()
-	if !mustLeave && (g.placement == nil || g.placement[0] == h.name) {
+	if !mustLeave && g.handicap == 0 && (g.placement == nil || g.placement[0] == h.name) {
 		return false
 	}
-	if p := g.successor(mustLeave); p != nil && h.now >= l.handOverAt {
+	if p := g.chooseSuccessor(mustLeave); p != nil && h.now >= l.handOverAt {
+		if g.lessHandicapped(p) {
+			g.logger().Info("handing over to a copy that is better placed to lead", "to", p.name, "handicap", g.handicap, "theirs", p.handicaps[g.id])
+		}
 		g.beginHandOver(p)
 	}
 	return true
@@ -37,16 +40,26 @@ func (g *Group) beginHandOver(to *peer) {
 	g.touch()
 }
 
-func (g *Group) successor(mustLeave bool) *peer {
-	h := g.host
-	candidates := g.placement[:min(1, len(g.placement))]
-	if mustLeave {
-		candidates = g.placement
+// candidates lists the other voters that are placed, in their order, and well.
+func (g *Group) candidates() (peers []*peer) {
+	for _, node := range g.placement {
+		if p := g.host.peers[raftID(node)]; p != nil && p.fit() && slices.Contains(g.roster().GetVoters(), node) {
+			peers = append(peers, p)
+		}
 	}
-	for _, node := range candidates {
-		p := h.peers[raftID(node)]
-		if p != nil && p.fit() && slices.Contains(g.roster().GetVoters(), node) && g.caughtUp(node) &&
-			(mustLeave || h.now-p.steadySince >= steadyFor && h.now >= p.slowUntil) {
+	return peers
+}
+
+// successors lists the candidates that could lead at once.
+func (g *Group) successors() []*peer {
+	return slices.DeleteFunc(g.candidates(), func(p *peer) bool { return !g.caughtUp(p.name) })
+}
+
+func (g *Group) chooseSuccessor(mustLeave bool) *peer {
+	now := g.host.now
+	for _, p := range g.successors() {
+		returns := p.name == g.placement[0] && now-p.steadySince >= steadyFor && now >= p.slowUntil && !g.moreHandicapped(p)
+		if mustLeave || returns || g.lessHandicapped(p) {
 			return p
 		}
 	}

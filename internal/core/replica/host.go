@@ -25,6 +25,8 @@ type Config struct {
 	MemoryBytes     int64
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
+	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.
+	Handicap func(GroupID) uint32
 }
 
 // Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.

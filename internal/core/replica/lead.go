@@ -38,6 +38,7 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
+	rivalry
 }
 
 func (g *Group) beginLeadership() {

@@ -29,6 +29,7 @@ type peer struct {
 	hearsUs     bool
 	stalled     bool
 	turnaround  time.Duration
+	handicaps   map[GroupID]uint32
 	steadySince ticks // when it last came up, or stalled
 
 	slowUntil ticks // leadership does not return to it before then
@@ -55,7 +56,7 @@ func (h *Host) peer(name string) *peer {
 	id := raftID(name)
 	p := h.peers[id]
 	if p == nil {
-		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor}
+		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor, handicaps: map[GroupID]uint32{}}
 		h.peers[id] = p
 		h.peerList = append(h.peerList, p)
 	}
@@ -80,6 +81,9 @@ func (g *Group) meetPeers() {
 }
 
 func (h *Host) tendPeers() {
+	if h.now%pulseEvery == 0 {
+		h.weighHandicaps()
+	}
 	for _, p := range h.peerList {
 		if p.heardAt != 0 && (h.now-p.heardAt > downAfter || p.unused()) {
 			p.update(0, false)
@@ -109,7 +113,7 @@ func (p *peer) pulse() {
 		return
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
-	pulse.TurnaroundUs = uint32(h.turnaround.mean.Microseconds())
+	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	if p.heardAt != 0 {
 		pulse.Hears = p.life
 	}
@@ -138,6 +142,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 		p.steadySince = h.now
 	}
 	p.compareSpeed(time.Duration(pulse.TurnaroundUs) * time.Microsecond)
+	p.hearHandicaps(pulse.Handicaps)
 	p.address, p.stalled = from.Peer, pulse.Stalled
 
 	wasSilent := p.heardAt == 0

@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Machines that are meant to be alike are not, and one that is three times slower than its cell
 // makes the whole cluster's slowest percent. A commit can do without a slow follower but not without
@@ -80,10 +77,8 @@ func (h *Host) watchSpeed() {
 }
 
 func (g *Group) muchFasterVoter() (fastest *peer) {
-	for _, node := range g.placement {
-		p := g.host.peers[raftID(node)]
-		if p != nil && p.fit() && muchSlower(g.host.turnaround.mean, p.turnaround) && slices.Contains(g.roster().GetVoters(), node) && g.caughtUp(node) &&
-			(fastest == nil || p.turnaround < fastest.turnaround) {
+	for _, p := range g.successors() {
+		if muchSlower(g.host.turnaround.mean, p.turnaround) && !g.moreHandicapped(p) && (fastest == nil || p.turnaround < fastest.turnaround) {
 			fastest = p
 		}
 	}

@@ -63,24 +63,28 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	request, other := j.GetRequest(), r.region.Other()
 	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
-	unreachable := pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", other.Name(), r.region.Name())
 	switch {
 	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
 		r.admit(j, s)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
-		r.hesitate(j, unreachable, r.Lease.Standing().LinkUp)
+		r.hesitate(j, r.errOwnerUnreachable(), r.Lease.Standing().LinkUp)
 	default:
 		j.out = true
 		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
 			if j.out = false; response == nil {
-				r.later(j, unreachable)
+				r.later(j, r.errOwnerUnreachable())
 			} else {
 				r.respond(j, response)
 			}
 		})
 	}
+}
+
+func (r *Router) errOwnerUnreachable() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later",
+		r.region.Other().Name(), r.region.Name())
 }
 
 // mayMove is to a move what mayPropose is to every proposal.

@@ -30,10 +30,13 @@ type Envelope struct {
 	// The sender's clock.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The least that the receiver's clock could read as this was sent, and which life's clock that is.
-	YourClock     int64    `protobuf:"varint,2,opt,name=your_clock,json=yourClock,proto3" json:"your_clock,omitempty"`
-	YourLife      uint64   `protobuf:"fixed64,3,opt,name=your_life,json=yourLife,proto3" json:"your_life,omitempty"`
-	Hellos        []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
-	Beats         []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
+	YourClock int64    `protobuf:"varint,2,opt,name=your_clock,json=yourClock,proto3" json:"your_clock,omitempty"`
+	YourLife  uint64   `protobuf:"fixed64,3,opt,name=your_life,json=yourLife,proto3" json:"your_life,omitempty"`
+	Hellos    []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
+	Beats     []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
+	// The sender wants an answer, which has this envelope's clock as probed.
+	Probe         bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probed        int64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +104,20 @@ func (x *Envelope) GetBeats() []*Beat {
 		return x.Beats
 	}
 	return nil
+}
+
+func (x *Envelope) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *Envelope) GetProbed() int64 {
+	if x != nil {
+		return x.Probed
+	}
+	return 0
 }
 
 // Hello introduces a shard's leader, and is repeated while there is anything to agree on.
@@ -605,14 +622,16 @@ var File_internal_core_mirror_mirrorpb_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb9\x01\n" +
+	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe7\x01\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
 	"your_clock\x18\x02 \x01(\x03R\tyourClock\x12\x1b\n" +
 	"\tyour_life\x18\x03 \x01(\x06R\byourLife\x12.\n" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
-	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\"\xa0\x01\n" +
+	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
+	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\"\xa0\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +

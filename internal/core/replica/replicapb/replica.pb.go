@@ -70,7 +70,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Roster is a group's members, by node name.
@@ -536,7 +536,9 @@ type Pulse struct {
 	// The sender is shutting down.
 	Farewell bool `protobuf:"varint,4,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	// How long its syncs have lately taken to come back to its loop. Zero if it is idle.
-	TurnaroundUs  uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
+	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
+	// Of the groups that it shares with the receiver, those that it would lead badly.
+	Handicaps     []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,65 @@ func (x *Pulse) GetTurnaroundUs() uint32 {
 	return 0
 }
 
+func (x *Pulse) GetHandicaps() []*Handicap {
+	if x != nil {
+		return x.Handicaps
+	}
+	return nil
+}
+
+type Handicap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Points        uint32                 `protobuf:"varint,2,opt,name=points,proto3" json:"points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handicap) Reset() {
+	*x = Handicap{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handicap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handicap) ProtoMessage() {}
+
+func (x *Handicap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
+func (*Handicap) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Handicap) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Handicap) GetPoints() uint32 {
+	if x != nil {
+		return x.Points
+	}
+	return 0
+}
+
 // Transfer is one step of sending a snapshot. Each is answered by a reply before the next is sent.
 type Transfer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -624,7 +685,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +697,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +710,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -744,7 +805,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +817,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +830,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetEra() *Era {
@@ -813,7 +874,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +886,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +899,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -874,7 +935,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +947,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +960,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -961,13 +1022,17 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
-	"\aleading\x18\r \x01(\bR\aleading\"\x90\x01\n" +
+	"\aleading\x18\r \x01(\bR\aleading\"\xca\x01\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
 	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
-	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\"\xe4\x01\n" +
+	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
+	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\"8\n" +
+	"\bHandicap\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06points\x18\x02 \x01(\rR\x06points\"\xe4\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
@@ -1006,7 +1071,7 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(Reply_Verdict)(0), // 0: homeport.replica.Reply.Verdict
 	(*Roster)(nil),     // 1: homeport.replica.Roster
@@ -1015,10 +1080,11 @@ var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Era)(nil),        // 4: homeport.replica.Era
 	(*Report)(nil),     // 5: homeport.replica.Report
 	(*Pulse)(nil),      // 6: homeport.replica.Pulse
-	(*Transfer)(nil),   // 7: homeport.replica.Transfer
-	(*Offer)(nil),      // 8: homeport.replica.Offer
-	(*Chunk)(nil),      // 9: homeport.replica.Chunk
-	(*Reply)(nil),      // 10: homeport.replica.Reply
+	(*Handicap)(nil),   // 7: homeport.replica.Handicap
+	(*Transfer)(nil),   // 8: homeport.replica.Transfer
+	(*Offer)(nil),      // 9: homeport.replica.Offer
+	(*Chunk)(nil),      // 10: homeport.replica.Chunk
+	(*Reply)(nil),      // 11: homeport.replica.Reply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
@@ -1026,17 +1092,18 @@ var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 2: homeport.replica.Report.era:type_name -> homeport.replica.Era
 	1,  // 3: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
 	1,  // 4: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
-	8,  // 5: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	9,  // 6: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	10, // 7: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	4,  // 8: homeport.replica.Offer.era:type_name -> homeport.replica.Era
-	2,  // 9: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	0,  // 10: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 5: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
+	9,  // 6: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	10, // 7: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	11, // 8: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	4,  // 9: homeport.replica.Offer.era:type_name -> homeport.replica.Era
+	2,  // 10: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	0,  // 11: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -1044,7 +1111,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -1055,7 +1122,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

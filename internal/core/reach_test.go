@@ -1,0 +1,118 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// leader returns the node that leads a group.
+func (c *cluster) leader(region pb.Region, id replica.GroupID) *node {
+	c.Helper()
+	for _, n := range c.nodes[region] {
+		if slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == id && r.Status.Leading }) {
+			return n
+		}
+	}
+	c.Fatalf("group %d has no leader in %s", id, region.Name())
+	return nil
+}
+
+// raftTerms adds up the terms of all copies on live nodes. It rises with every change of leader.
+func (c *cluster) raftTerms() (sum uint64) {
+	for _, n := range slices.Concat(c.nodes[east], c.nodes[west]) {
+		if !n.machine.Dead() {
+			for _, r := range n.core.Vitals().Copies {
+				sum += r.Status.RaftTerm
+			}
+		}
+	}
+	return sum
+}
+
+func (c *cluster) keepsItsLeaders(during func()) {
+	c.Helper()
+	before := c.raftTerms()
+	during()
+	c.Run(30 * time.Second)
+	equal(c, "the sum of Raft terms", c.raftTerms(), before)
+}
+
+// newSteadyCluster has one shard, with a tenant of each region's, and every leader where it is placed.
+func newSteadyCluster(t *testing.T) *cluster {
+	c := newCluster(t, func(config *core.Config) { config.Shards, config.ManualFailover = 1, true })
+	c.create("east", east)
+	c.create("west", west)
+	c.Run(10 * time.Second)
+	return c
+}
+
+func TestALeaderWithABadLinkHandsOverOnce(t *testing.T) {
+	t.Parallel()
+	for name, blocked := range map[string]func(leader, twin, from, to machine.Peer) bool{
+		"it cannot send":          func(leader, twin, from, to machine.Peer) bool { return from == leader && to.Site == twin.Site },
+		"it cannot hear":          func(leader, twin, from, to machine.Peer) bool { return to == leader && from.Site == twin.Site },
+		"its twin cannot hear it": func(leader, twin, from, to machine.Peer) bool { return from == leader && to == twin },
+		"neither hears the other": func(leader, twin, from, to machine.Peer) bool {
+			return from == leader && to == twin || from == twin && to == leader
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSteadyCluster(t)
+			leader, twin := c.leader(east, 0), c.leader(west, 0)
+			c.Blocked = func(from, to machine.Peer) bool { return blocked(leader.peer, twin.peer, from, to) }
+			c.Run(5 * time.Second)
+			c.keepsItsLeaders(func() {
+				for _, region := range []pb.Region{east, west} {
+					owner := region.Other().Name()
+					c.must(region, get(owner, "a", c.must(region, put(owner, "a", "1", "")).GetCommit().Token))
+				}
+			})
+			c.heal()
+			c.Run(5 * time.Second)
+			equal(c, "east's leader", c.leader(east, 0).name, leader.name)
+			equal(c, "west's leader", c.leader(west, 0).name, twin.name)
+		})
+	}
+}
+
+func TestADirectorysLeaderWithABadLinkDoesNotCostItsRegionTheLease(t *testing.T) {
+	c := newSteadyCluster(t)
+	leader := c.leader(east, replica.DirectoryGroup).peer
+	c.Blocked = func(from, to machine.Peer) bool { return from.Site != to.Site && (from == leader || to == leader) }
+	for range 50 {
+		c.Run(200 * time.Millisecond)
+		c.must(east, put("east", "a", "1", "key"))
+	}
+}
+
+func TestWhatHindersAllCopiesAlikeMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*cluster){
+		"a cut": (*cluster).cut,
+		"a one-way cut": func(c *cluster) {
+			c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.East && to.Site == machine.West }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSteadyCluster(t)
+			c.keepsItsLeaders(func() { fault(c) })
+			c.keepsItsLeaders(c.heal)
+		})
+	}
+	for name, dead := range map[string]int{"a far shard with no leader": 2, "a dead region": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newSteadyCluster(t)
+			for _, n := range c.nodes[west][:dead] {
+				n.machine.Kill()
+				_ = n.core.Close()
+			}
+			c.keepsItsLeaders(func() {})
+		})
+	}
+}
