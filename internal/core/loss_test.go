@@ -52,6 +52,32 @@ func TestARulerThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
 	}
 }
 
+func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []pb.Region{east, west} {
+		t.Run(wiped.Name(), func(t *testing.T) {
+			c := newCluster(t, manualFailover, func(config *core.Config) { config.LogRetention = 2 * time.Second })
+			whole := wiped.Other()
+			c.create("acme", whole)
+			kept := c.must(whole, put("acme", "a", "1", "")).GetCommit().Token
+			c.Run(10 * time.Second) // the write leaves the logs
+			c.kill(whole)
+			c.restartWith(wiped, nil)
+			c.Run(10 * time.Second)
+			c.must(wiped, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "region", AcceptRisk: true}}})
+			c.must(wiped, confirmDown(whole))
+			c.Run(10 * time.Second)
+
+			c.start(whole)
+			c.converge()
+			for _, region := range []pb.Region{east, west} {
+				c.must(region, get("acme", "a", kept))
+				c.must(region, put("acme", "b", "2", ""))
+			}
+		})
+	}
+}
+
 // The write's very incarnation is forgotten, and the log never grows as far as its offset.
 func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
 	c := newCluster(t, manualFailover)

@@ -86,12 +86,11 @@ func (a *Account) surrenderTo(b *Account) Verdict {
 	return Surrender
 }
 
-// yieldsTo reports whether, of two shards that have each taken over, this one must give way whatever
-// their terms. The twin has trimmed entries that never came here, so its records are the only copy
-// of those writes, while all that this one would give up can still go to the ledger.
+// yieldsTo reports whether a shard that has taken over must give way whatever the terms. The twin has
+// trimmed entries that never came here, or that were lost with this region's disks. So its records
+// are the only copy of those writes, while all that this one would give up can still go to the ledger.
 func (a *Account) yieldsTo(b *Account) bool {
-	rules := func(a *Account) bool { return a.Phase == Phase_PHASE_SOUND && a.CutOpen() }
-	return rules(a) && rules(b) && b.trimmedPast(a) && !a.trimmedPast(b)
+	return a.Phase == Phase_PHASE_SOUND && a.CutOpen() && b.Phase == Phase_PHASE_SOUND && b.trimmedPast(a) && !a.trimmedPast(b)
 }
 
 func (a *Account) trimmedPast(b *Account) bool { return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed }
