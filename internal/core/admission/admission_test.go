@@ -183,9 +183,9 @@ func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 	if n.settle(drain); drain.served() < slowestPace*9/10 || drain.served() > slowestPace*11/10 {
 		t.Errorf("a strained node drained %d a second", drain.served())
 	}
-	const backlog = 3_000_000
-	n.Spare.Owe(backlog)
-	if n.settle(drain); backlog/drain.served() > int(owedWithin.Seconds()*1.1) {
+	const owed = 13_000
+	n.Spare.Owe(owed)
+	if n.settle(drain); drain.served()*11/10 < owed {
 		t.Errorf("with a large backlog it drained %d a second", drain.served())
 	}
 }

@@ -9,10 +9,9 @@ import (
 // Paces, in cost a second.
 const (
 	// A backlog is a risk too. So whatever clients feel, the pace is at least slowestPace, and up to
-	// mostOwedPace it is enough to work off what is owed in owedWithin.
+	// mostOwedPace it is what the backlogs' deadlines call for.
 	slowestPace  = 2500
 	mostOwedPace = 24_000
-	owedWithin   = 220 * time.Second
 	// restingPace is where a lane starts from.
 	restingPace = 10_000
 	// burst is how much unused time a lane may save up.
@@ -29,7 +28,7 @@ type Lane struct {
 
 	pace  float64         // zero for no limit
 	paid  machine.Instant // when all that has begun will have been paid for
-	owed  Cost
+	owed  float64         // a pace
 	armed bool
 	begun Cost // since the last review
 }
@@ -41,11 +40,13 @@ func (l *Lane) Await(turn func()) {
 }
 
 // Begin counts work as under way, until End is called with the same cost.
-func (l *Lane) Begin(cost Cost) {
+func (l *Lane) Begin(cost Cost) { l.beginAt(l.pace, cost) }
+
+func (l *Lane) beginAt(pace float64, cost Cost) {
 	l.flying += cost
-	if l.pace != 0 {
+	if pace != 0 {
 		l.begun += cost
-		l.paid = max(l.paid, l.control.m.Now().Add(-burst)).Add(time.Duration(float64(cost) / l.pace * float64(time.Second)))
+		l.paid = max(l.paid, l.control.m.Now().Add(-burst)).Add(time.Duration(float64(cost) / pace * float64(time.Second)))
 	}
 }
 
@@ -56,8 +57,8 @@ func (l *Lane) End(cost Cost) {
 	l.serve()
 }
 
-// Owe says how large the backlogs that are now draining were at their largest.
-func (l *Lane) Owe(cost Cost) { l.owed = cost }
+// Owe says what pace would work off the present backlogs by their deadlines.
+func (l *Lane) Owe(pace float64) { l.owed = pace }
 
 func (l *Lane) serve() {
 	if l.serving {
@@ -90,7 +91,7 @@ func (l *Lane) due() bool {
 // is never left far above what was.
 func (l *Lane) adjust(factor float64, elapsed time.Duration) {
 	used := float64(l.begun) / elapsed.Seconds()
-	l.pace = max(slowestPace, min(float64(l.owed)/owedWithin.Seconds(), mostOwedPace), min(l.pace*factor, max(restingPace, 2*used)))
+	l.pace = max(slowestPace, min(l.owed, mostOwedPace), min(l.pace*factor, max(restingPace, 2*used)))
 	l.begun = 0
 }
 

@@ -115,7 +115,7 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 
 func (mr *Mirror) pulse() {
 	standing := mr.lease.Standing()
-	var owed admission.Cost
+	var owed float64
 	for _, s := range slices.Clone(mr.streams) {
 		s.pulse(standing)
 		owed += s.owed()

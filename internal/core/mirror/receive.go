@@ -40,25 +40,6 @@ type receiver struct {
 	lag          lag
 }
 
-// drain is a backlog, from when the stream fell behind until its lag is short again.
-type drain struct {
-	largest uint64 // in entries
-	// What has been proposed so far.
-	entries int
-	cost    admission.Cost
-}
-
-// owed estimates the cost of the stream's backlog at its largest.
-func (s *stream) owed() admission.Cost {
-	d, end := &s.drain, s.shard.Account().Inbox.End
-	if !s.flowing() || s.lag.at(s.m.Now()) < searchAfter {
-		*d = drain{}
-		return 0
-	}
-	d.largest = max(d.largest, max(s.twinEnd, end)-end)
-	return admission.Cost(float64(d.largest) * float64(d.cost+1) / float64(d.entries+1))
-}
-
 // watch follows the end of the twin's log. What it wrote during a silence is backlog.
 func (s *stream) watch(h heartbeat) {
 	switch {

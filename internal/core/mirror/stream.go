@@ -58,7 +58,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
 	s.lag.counted = now.Add(-time.Duration(sh.State().LagMs) * time.Millisecond)
 	s.countSilence(mr.lease.Standing())
-	s.ticked = now
+	s.ticked, s.drain.began = now, now
 	s.resetSender()
 	return s
 }
