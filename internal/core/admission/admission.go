@@ -57,6 +57,7 @@ type Control struct {
 	capacity  float64 // the highest recent throughput, a second
 	finished  Cost    // since the last review
 	contended bool    // since then, something found a window full or a pace spent
+	strained  bool
 	reviewed  machine.Instant
 }
 
@@ -88,7 +89,7 @@ func (c *Control) finish(cost Cost) {
 
 	conditions := c.conditions()
 	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)
-	if c.contended = false; conditions.Strained {
+	if c.contended, c.strained = false, conditions.Strained; c.strained {
 		factor = hardestBrake
 	}
 	c.Spare.adjust(factor, elapsed)

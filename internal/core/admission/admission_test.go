@@ -150,6 +150,29 @@ func TestOneTenantAloneHasTheWholeNode(t *testing.T) {
 	}
 }
 
+func TestABusyTenantIsNotBlamedForWhatItDidNotDo(t *testing.T) {
+	n := newNode()
+	n.offer("t", 1000, capacity/20, 1)
+	n.settle()
+	busy := n.offer("busy", 1, capacity/4, 1)
+	n.roundTrip = 5 * roundTrip // its reads, say
+	n.free += 200 * time.Millisecond
+	if n.settle(busy); busy.shed > 0 || busy.p99() > 2*n.roundTrip {
+		t.Errorf("its p99 was %v, and %d were shed", busy.p99(), busy.shed)
+	}
+}
+
+func TestAFloodCannotFillASlowNode(t *testing.T) {
+	n := newNode()
+	n.perUnit = time.Second / (assuredPace * 3 / 4)
+	others := n.offer("t", 1000, 1000, 1)
+	n.settle()
+	n.offer("hog", 1, capacity, 1)
+	if n.settle(others); others.shed > 0 || others.p99() > windowTime {
+		t.Errorf("the others' p99 was %v, and %d were shed", others.p99(), others.shed)
+	}
+}
+
 func TestOthersHardlyFeelWhatUsesSpareCapacity(t *testing.T) {
 	for name, start := range map[string]func(*node) *traffic{
 		"a flood":      func(n *node) *traffic { return n.offer("hog", 1, 2*capacity, 1) },

@@ -12,6 +12,12 @@ import (
 const (
 	// allowance is what a tenant may have under way without waiting for spare capacity.
 	allowance = 48
+	// Beyond it, small writes go at assuredPace or better, until assuredWindow of them are under way.
+	// The others' comfort cannot be the only judge: they are also slowed by the tenant's reads, and by
+	// its retries, and then holding back its writes helps nobody and would never end. The pace bounds
+	// what a flood can take of a fast machine, and the window what it can take of a slow one.
+	assuredPace   = 16_000
+	assuredWindow = 256
 	// A write waits for up to patience, which rides out a stall. But a line that has not emptied for
 	// that long is an overload, which waiting does not cure, and then a write waits for shortPatience.
 	patience      = 500 * time.Millisecond
@@ -155,11 +161,19 @@ func (w *writes) serveExcess(t *tenant) {
 	if t.inExcess = false; len(t.waiting) > 0 && !t.fits() {
 		next := pop(&t.waiting)
 		t.excess += next.cost
-		w.excess.Begin(next.cost)
+		w.excess.beginAt(w.excessPace(next.cost), next.cost)
 		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, excess: true})
 	}
 	w.place(t)
 	w.serve()
+}
+
+// excessPace assures nothing to a bulk commit, which holds the loop for longer than a write should take.
+func (w *writes) excessPace(cost Cost) float64 {
+	if cost > allowance || w.excess.flying >= assuredWindow || w.control.strained {
+		return w.excess.pace
+	}
+	return max(w.excess.pace, assuredPace)
 }
 
 // shedLate sheds from the front, so that those who are served have not waited long either.
