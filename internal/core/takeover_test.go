@@ -69,6 +69,33 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 	equal(c, "the next seq", c.must(east, put("acme", "a", "1", "")).GetCommit().Seq, 6)
 }
 
+func TestARetryFindsItsItemOnCopiesThatDidNotFileIt(t *testing.T) {
+	for _, how := range []string{"restarted", "re-seeded"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			c.cut()
+			c.must(east, put("acme", "a", "1", "once"))
+			c.kill(east)
+			c.awaitOwner("acme", west)
+			c.heal()
+			c.start(east)
+			c.converge()
+
+			disks := c.disks(east)
+			if how == "re-seeded" {
+				disks = nil
+			}
+			c.restartWith(east, disks)
+			c.converge()
+			c.must(west, &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: east}}})
+			c.awaitOwner("acme", east)
+			c.must(east, put("acme", "a", "1", "once"))
+			equal(c, "the item", c.ledger(east)[0].State, pb.StrandedState_STRANDED_STATE_SUPERSEDED)
+		})
+	}
+}
+
 func TestRivalTakeoversEndWithOneOwnerAndHigherEpochs(t *testing.T) {
 	c := newCluster(t, func(config *core.Config) { config.Witness = "" })
 	c.create("acme", east)

@@ -67,10 +67,7 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
 		c.set(c.item(name), codec.Encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
 		if e.IdempotencyKey != "" {
-			namesakes, key := &shardpb.Namesakes{}, c.namesakes(hashKey(e.Tenant, e.IdempotencyKey))
-			c.load(key, namesakes)
-			namesakes.Items = append(namesakes.Items, name)
-			c.set(key, codec.Encode(namesakes))
+			c.addNamesake(hashKey(e.Tenant, e.IdempotencyKey), name)
 		}
 	}
 	return name
@@ -138,22 +135,6 @@ func (c *change) settle(f *filing) {
 	}
 	if len(raises) > 0 {
 		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
-	}
-}
-
-// supersedeNamesakes makes a write close the open items that it is a retry of.
-func (c *change) supersedeNamesakes(e *shardpb.Entry) {
-	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
-		return
-	}
-	var namesakes shardpb.Namesakes
-	c.load(c.namesakes(hashKey(e.Tenant, e.IdempotencyKey)), &namesakes)
-	for _, name := range namesakes.Items {
-		var item shardpb.Item
-		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
-		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
-			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded})
-		}
 	}
 }
 

@@ -95,22 +95,3 @@ func (c *change) nextGeneration() {
 		c.shard.sieve.dropBefore(oldest)
 	}
 }
-
-// loadSieve sifts the stored receipts off the loop. Until that is done, every key is looked up.
-func (s *Shard) loadSieve() {
-	live := &sieve{partial: true}
-	s.sieve = live
-	stored := &sieve{}
-	src := s.source(s.group.Store())
-	s.m.Go(func() {
-		start, end := s.keys.table(tableReceipts)
-		src.scan(start, end, func(key, _ []byte) bool {
-			stored.addKey(s.keys.rest(key))
-			return true
-		})
-	}, func() {
-		if src.err == nil {
-			live.complete(stored)
-		}
-	})
-}

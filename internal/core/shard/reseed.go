@@ -161,6 +161,8 @@ func (c *change) seed(s *shardpb.Seed) Result {
 		c.set(slices.Concat(c.keys, key), s.Values[i])
 		if rest, ok := bytes.CutPrefix(key, []byte{byte(tableReceipts)}); ok {
 			c.shard.sieve.addKey(rest)
+		} else if rest, ok := bytes.CutPrefix(key, []byte{byte(tableNamesakes)}); ok {
+			siftNamesakes(c.shard.filed, rest)
 		}
 	}
 	if s.State != nil {
@@ -177,7 +179,7 @@ func (c *change) wipe() {
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, state.StrandedOpen = 0, 0, 0
 	state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0
-	c.shard.sieve = &sieve{}
+	c.shard.sieve, c.shard.filed = &sieve{}, &sieve{}
 	c.reloadTenants()
 }
 

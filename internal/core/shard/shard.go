@@ -36,7 +36,8 @@ type Shard struct {
 	tails   tails
 	applied *change // between Apply and Applied
 
-	sieve  *sieve
+	sieve  *sieve // of receipts
+	filed  *sieve // of namesakes
 	logged uint64 // bytes, since it last proposed a tick
 
 	dictionaries sync.Map
@@ -147,7 +148,7 @@ func (s *Shard) Load() error {
 		})
 	}
 	s.tenants.reload(src, s.ID, s.region)
-	s.loadSieve()
+	s.sieve, s.filed = s.sift(tableReceipts, (*sieve).addKey), s.sift(tableNamesakes, siftNamesakes)
 	s.publish()
 	if src.err != nil {
 		return fmt.Errorf("loading shard %d: %w", s.ID, src.err)

@@ -14,10 +14,10 @@ const (
 	filterGrowsBy = 4
 )
 
-// sieve knows, in two to four bytes of memory each, which receipts a shard certainly does not have.
+// sieve knows, in two to four bytes of memory each, which idempotency keys a table certainly does not have.
 // It only ever spares a lookup that would have found nothing, so copies may differ in what it lets through.
 type sieve struct {
-	partial bool // it lacks receipts that were stored before it was made
+	partial bool // it lacks keys that were stored before it was made
 	filters []*filter
 }
 
@@ -75,4 +75,22 @@ func (s *sieve) complete(stored *sieve) {
 
 func (s *sieve) dropBefore(generation uint32) {
 	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return f.generation < generation })
+}
+
+// sift makes a sieve of a table, off the loop. Until that is done, it lets every key through.
+func (s *Shard) sift(t table, add func(to *sieve, key []byte)) *sieve {
+	live, stored := &sieve{partial: true}, &sieve{}
+	src := s.source(s.group.Store())
+	s.m.Go(func() {
+		start, end := s.keys.table(t)
+		src.scan(start, end, func(key, _ []byte) bool {
+			add(stored, s.keys.rest(key))
+			return true
+		})
+	}, func() {
+		if src.err == nil {
+			live.complete(stored)
+		}
+	})
+	return live
 }
