@@ -12,6 +12,13 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// noise returns a document that packs to no less than size.
+func noise(seed, size int) string {
+	document := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(document)
+	return fmt.Sprintf(`"%x"`, document)
+}
+
 // orphanReseed has West die while it re-seeds East's shard of acme, some time after that began, and
 // East take over in turn. It returns the tokens of a write from before East was deposed, and of one from after.
 func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
@@ -20,11 +27,8 @@ func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
 	c.converge()
 	c.isolate(east)
 	c.awaitOwner("acme", west)
-	noise := rand.NewChaCha8([32]byte{})
-	for i := range 30 { // documents that do not pack, so that the snapshot has many pieces
-		document := make([]byte, 100_000)
-		_, _ = noise.Read(document)
-		late = c.must(west, put("acme", fmt.Sprint(i), fmt.Sprintf(`"%x"`, document), "")).GetCommit().Token
+	for i := range 30 { // so that the snapshot has many pieces
+		late = c.must(west, put("acme", fmt.Sprint(i), noise(i, 100_000), "")).GetCommit().Token
 	}
 	c.Run(5 * time.Second)
 

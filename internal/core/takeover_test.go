@@ -82,6 +82,11 @@ func TestARetryFindsItsItemOnCopiesThatDidNotFileIt(t *testing.T) {
 			c.start(east)
 			c.converge()
 
+			for i := range 40 { // so that the store holds the item, and no log replays its filing
+				c.must(west, put("acme", "large", noise(i, 250_000), ""))
+			}
+			c.converge()
+
 			disks := c.disks(east)
 			if how == "re-seeded" {
 				disks = nil
