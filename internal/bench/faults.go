@@ -37,7 +37,7 @@ func (r *run) direct(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		r.sleepUntil(ctx, r.length())
+		r.sleepUntil(ctx, r.Workload.Length())
 	}
 	for _, name := range slices.Sorted(maps.Keys(undo)) {
 		err = errors.Join(err, r.inflict(undo[name]))

@@ -33,7 +33,7 @@ func (r *run) offerToProbe(t *tenant, written token) {
 // probeLag times one write after another, from its acknowledgement until a read with its token is
 // answered in the other region. That takes the cluster's word for nothing.
 func (r *run) probeLag(ctx context.Context) {
-	phases, cancel := context.WithDeadline(ctx, r.zero.Add(r.length()))
+	phases, cancel := context.WithDeadline(ctx, r.zero.Add(r.Workload.Length()))
 	defer cancel()
 	for due := rand.N(probeGap); r.sleepUntil(phases, due); {
 		select {
@@ -43,7 +43,7 @@ func (r *run) probeLag(ctx context.Context) {
 			now := r.now()
 			// While a probe waits it takes no samples, which would hide most of a cut. The writes that
 			// it would have timed came later in the log, so none was visible before this one.
-			for due = w.acknowledged; visible && due < min(now, r.length()); due += probeGap {
+			for due = w.acknowledged; visible && due < min(now, r.Workload.Length()); due += probeGap {
 				r.recorder.add(w.tenant.rank, sample{series: results.Lag, intended: due, answered: now, outcome: timed})
 			}
 			due = max(due, w.acknowledged+probeGap)

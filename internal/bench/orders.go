@@ -38,7 +38,7 @@ func (r *run) order(ctx context.Context, e workload.Event, index int) {
 			err = r.move(ctx, &outcome)
 		}
 		refusal, refused := errors.AsType[*pb.Error](err)
-		if !refused || !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.length() || !clock.Sleep(ctx, time.Second) {
+		if !refused || !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_CONFLICT || r.now() > r.Workload.Length() || !clock.Sleep(ctx, time.Second) {
 			break
 		}
 	}

@@ -54,7 +54,7 @@ type recorder struct {
 }
 
 func newRecorder(w *workload.Workload) *recorder {
-	rec := &recorder{length: w.Start(len(w.Phases)), seconds: results.Timeline(w), open: map[int]map[results.Series]results.Histogram{}}
+	rec := &recorder{length: w.Length(), seconds: results.Timeline(w), open: map[int]map[results.Series]results.Histogram{}}
 	for _, s := range rec.seconds {
 		rec.starts = append(rec.starts, workload.Duration(s.At))
 	}

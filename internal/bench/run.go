@@ -119,7 +119,7 @@ func Run(ctx context.Context, c Config) (*results.Raw, error) {
 func (r *run) drive(ctx context.Context, plans []*plan) error {
 	traffic, stopTraffic := context.WithCancelCause(ctx)
 	defer stopTraffic(nil)
-	ending, giveUp := context.WithDeadline(traffic, r.zero.Add(r.length()+r.Patience))
+	ending, giveUp := context.WithDeadline(traffic, r.zero.Add(r.Workload.Length()+r.Patience))
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	defer giveUp()
@@ -166,8 +166,6 @@ func (r *run) setClock() error {
 }
 
 func (r *run) now() time.Duration { return time.Since(r.zero) }
-
-func (r *run) length() time.Duration { return r.Workload.Start(len(r.Workload.Phases)) }
 
 // sleepUntil reports whether that time of the run came before the context ended.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {

@@ -182,7 +182,7 @@ func (s *sending) answered(result client.Result) {
 // settleLater repeats a write that the buyer gave up on, until an answer says where it stands.
 func (s *sending) settleLater() {
 	r := s.run
-	if r.now() > r.length()+r.Patience {
+	if r.now() > r.Workload.Length()+r.Patience {
 		return
 	}
 	r.unanswered.Add(1)

@@ -13,7 +13,10 @@ type Drain struct {
 	// Backlog is what both regions had to send.
 	Backlog uint64 `json:"backlog_events"`
 	// Seconds is until the lag of both was normal, or -1 if it never was.
-	Seconds    float64     `json:"seconds"`
+	Seconds float64 `json:"seconds"`
+	// UnloadedSeconds is how many of those came after the last phase, with no traffic in the way.
+	UnloadedSeconds float64 `json:"unloaded_seconds,omitempty"`
+
 	EventsPerS float64     `json:"events_per_s"`
 	WriteMs    Percentiles `json:"write_ms"`
 	ReadMs     Percentiles `json:"read_ms"`
@@ -28,6 +31,8 @@ type Takeover struct {
 	ReturnedAtS    float64 `json:"returned_at_s"`
 	// LedgerAfterS is from the return until the region was reinstated, which needs both ledgers whole.
 	LedgerAfterS float64 `json:"ledger_complete_after_s"`
+	// UnloadedSeconds is how much of that came after the last phase.
+	UnloadedSeconds float64 `json:"unloaded_seconds,omitempty"`
 }
 
 // Order is a move, a failback or a failover.
@@ -62,14 +67,14 @@ func (r *Raw) drains() []Drain {
 func (r *Raw) drain(down, up, caughtUp float64, ended bool) Drain {
 	d := Drain{HealedAtS: r.lastEvent(down, up, workload.Event.Rejoins, up), Seconds: never}
 	backlogs := map[string]uint64{}
-	for _, s := range r.statusesBetween(down, up) {
+	for _, s := range r.statusesBetween(down, math.Nextafter(up, math.Inf(1))) {
 		backlogs[s.Region] = max(backlogs[s.Region], s.Backlog)
 	}
 	for _, backlog := range backlogs {
 		d.Backlog += backlog
 	}
 	if ended {
-		d.Seconds = caughtUp - d.HealedAtS
+		d.Seconds, d.UnloadedSeconds = caughtUp-d.HealedAtS, r.unloaded(d.HealedAtS, caughtUp)
 		d.EventsPerS = ratio(float64(d.Backlog), d.Seconds)
 	}
 	seconds := r.secondsBetween(math.Floor(d.HealedAtS), caughtUp)
@@ -98,24 +103,40 @@ func (r *Raw) takeovers() []Takeover {
 			t.ReturnedAtS = r.lastEvent(t.DiedAtS, met, workload.Event.Rejoins, met)
 		}
 		if ended {
-			t.LedgerAfterS = reinstated - t.ReturnedAtS
+			t.LedgerAfterS, t.UnloadedSeconds = reinstated-t.ReturnedAtS, r.unloaded(t.ReturnedAtS, reinstated)
 		}
 		takeovers, from = append(takeovers, t), reinstated
 	}
 }
 
 // death returns the time of the event that led to a takeover. If that was someone else's doing, it
-// returns when the survivor last had news of the other region.
+// returns when the survivor last had news of the other region; or, if that region outlived the link
+// and then fell silent, when it last answered.
 func (r *Raw) death(before []Status, decided Status) float64 {
 	heard := decided.At
+	var answered, latest Status // of the deposed region
 	for _, s := range before {
-		if s.Region == decided.Region && s.LinkUp {
+		switch {
+		case s.Region == decided.Region && s.LinkUp:
 			heard = s.At - s.LagSeconds
+		case s.Region == decided.Deposed && s.State != "":
+			answered, latest = s, s
+		case s.Region == decided.Deposed:
+			latest = s
 		}
+	}
+	died := heard
+	if answered.State == "serving" && !answered.LinkUp && latest.State == "" {
+		died = max(heard, answered.At)
 	}
 	return r.lastEvent(min(heard, decided.At)-noticeSeconds, decided.At, func(e workload.Event) bool {
 		return e.Separates() && (e.Region == decided.Deposed || e.From == decided.Deposed)
-	}, heard)
+	}, died)
+}
+
+// unloaded returns how much of a span came after the last phase.
+func (r *Raw) unloaded(from, to float64) float64 {
+	return max(0, to-max(from, r.Workload.Length().Seconds()))
 }
 
 // first returns the first time, from the given one on, that the regions' latest statuses passed a

@@ -56,7 +56,7 @@ func (r *Raw) Plot() []byte {
 			{"reads", green, r.rates(func(s Second) uint64 { return s.Reads })},
 			{"writes", blue, r.rates(func(s Second) uint64 { return s.Writes })}}},
 	}
-	c := &canvas{raw: r, length: r.Workload.Start(len(r.Workload.Phases)).Seconds()}
+	c := &canvas{raw: r, length: r.Workload.Length().Seconds()}
 	bottom := plotTop + (len(panels)-1)*panelStep + panelHeight
 	c.add(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="system-ui,sans-serif" font-size="12" fill="#444">`, plotWidth, bottom+44)
 	c.add(`<rect width="100%%" height="100%%" fill="#fff"/>`)

@@ -69,6 +69,45 @@ func TestPartsMergeIntoOneReport(t *testing.T) {
 	}
 }
 
+func TestADrainThatOutlastsTheLoadSaysSo(t *testing.T) {
+	r := minute(t, 0)
+	r.Workload.Phases[0].Seconds = 36
+	if d := r.drains(); len(d) != 1 || d[0].Seconds != 10 || d[0].UnloadedSeconds != 4 {
+		t.Errorf("%+v", d)
+	}
+}
+
+// Someone else cuts the link at 10 s, and West has taken over by 46 s.
+func TestADeathIsTimedFromStatusesAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		servesUntil float64
+		then        string
+		died        float64
+	}{
+		"killed":             {10, "", 10},
+		"killed in a cut":    {40, "", 40},
+		"isolated and alive": {15, "fenced", 10},
+	} {
+		r := minute(t, 0)
+		r.Events, r.Statuses = nil, nil
+		for at := 0.0; at < 60; at += 0.5 {
+			east := Status{At: at, Region: "east", State: "serving"}
+			west := Status{At: at, Region: "west", State: "serving", LinkUp: at < 11.5, LagSeconds: max(0, at-10)}
+			if at > c.servesUntil {
+				east.State = c.then
+			}
+			east.LinkUp = west.LinkUp && east.State != ""
+			if west.Alone = at >= 46; west.Alone {
+				west.Deposed = "east"
+			}
+			r.Statuses = append(r.Statuses, east, west)
+		}
+		if got := r.takeovers(); len(got) != 1 || got[0].DiedAtS != c.died || got[0].WritableAfterS != 46-c.died {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
 func TestOnlyAFaultExcusesARefusal(t *testing.T) {
 	r := minute(t, 0)
 	farWrite, farRead := Refusals{Series: FarWrite, Code: "owner_unreachable"}, Refusals{Series: FarTokenRead, Code: "not_caught_up"}

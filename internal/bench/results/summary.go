@@ -16,12 +16,12 @@ func (r *Report) Summarize(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	for _, d := range r.Drains {
-		fmt.Fprintf(w, "At %.0f s the link healed. Time to drain %d events: %s (%.0f a second), with write p99 %.1f ms and read p99 %.1f ms.\n",
-			d.HealedAtS, d.Backlog, seconds(d.Seconds), d.EventsPerS, d.WriteMs.P99, d.ReadMs.P99)
+		fmt.Fprintf(w, "At %.0f s the link healed. Time to drain %d events: %s%s (%.0f a second), with write p99 %.1f ms and read p99 %.1f ms.\n",
+			d.HealedAtS, d.Backlog, seconds(d.Seconds), unloaded(d.UnloadedSeconds), d.EventsPerS, d.WriteMs.P99, d.ReadMs.P99)
 	}
 	for _, t := range r.Takeovers {
-		fmt.Fprintf(w, "At %.0f s %s was lost. Time until all its tenants were writable: %s; from its return until the ledger was complete: %s.\n",
-			t.DiedAtS, t.From, seconds(t.WritableAfterS), seconds(t.LedgerAfterS))
+		fmt.Fprintf(w, "At %.0f s %s was lost. Time until all its tenants were writable: %s; from its return until the ledger was complete: %s%s.\n",
+			t.DiedAtS, t.From, seconds(t.WritableAfterS), seconds(t.LedgerAfterS), unloaded(t.UnloadedSeconds))
 	}
 	for _, o := range r.Orders {
 		o.summarize(w)
@@ -78,6 +78,13 @@ func seconds(s float64) string {
 		return "never"
 	}
 	return fmt.Sprintf("%.1f s", s)
+}
+
+func unloaded(s float64) string {
+	if s == 0 {
+		return ""
+	}
+	return ", the last " + seconds(s) + " without load"
 }
 
 func counts(byName map[string]uint64) string {

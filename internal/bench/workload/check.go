@@ -38,7 +38,7 @@ func (w *Workload) check() error {
 		within("value_bytes.median", w.ValueBytes.Median, 1, w.ValueBytes.Max),
 		within("value_bytes.p99", w.ValueBytes.P99, w.ValueBytes.Median, limits.RecordBytes))
 	for i, p := range w.Phases {
-		left := (w.Start(len(w.Phases)) - w.Start(i)).Seconds()
+		left := (w.Length() - w.Start(i)).Seconds()
 		for _, err := range p.check(w.Tenants, left) {
 			if err != nil {
 				errs = append(errs, fmt.Errorf("phases[%d]: %w", i, err))

@@ -164,7 +164,10 @@ func (w *Workload) Scaled(by float64) (*Workload, error) {
 	return &s, s.check()
 }
 
-// Start returns when a phase begins. Start(len(w.Phases)) is the end of the run.
+// Length returns when the last phase ends.
+func (w *Workload) Length() time.Duration { return w.Start(len(w.Phases)) }
+
+// Start returns when a phase begins, which is when the one before it ends.
 func (w *Workload) Start(phase int) time.Duration {
 	var at time.Duration
 	for _, p := range w.Phases[:phase] {
