@@ -8,9 +8,15 @@ import (
 // claims are answers that are right or wrong depending on what a takeover stranded, which only the
 // end of the run shows.
 type claims struct {
-	refusals         []waiting[Sight]  // conditions that were said to be out of date
-	fates            map[Position]bool // tokens that were said to be stranded (true), or honoured under a later epoch
+	refusals         []waiting[Sight] // conditions that were said to be out of date
+	fates            map[fate]bool
 	furthestUnjudged Position
+}
+
+// fate is what an answer said of a token: that it was stranded, or else that a later epoch kept it.
+type fate struct {
+	token    Position
+	stranded bool
 }
 
 // ConditionFailed notes that a conditional write was refused.
@@ -24,18 +30,18 @@ func (o *Order) Honoured(token, shown Position) {
 	case shown.Seq < token.Seq || shown.Epoch < token.Epoch:
 		o.complain("a read after the token of %v showed %v", token, shown)
 	case shown.Epoch > token.Epoch:
-		o.noteFate(token, false)
+		o.noteFate(fate{token, false})
 	}
 }
 
 // ToldStranded notes that a token was refused as stranded.
-func (o *Order) ToldStranded(token Position) { o.noteFate(token, true) }
+func (o *Order) ToldStranded(token Position) { o.noteFate(fate{token, true}) }
 
-func (o *Order) noteFate(token Position, stranded bool) {
+func (o *Order) noteFate(f fate) {
 	if o.fates == nil {
-		o.fates = map[Position]bool{}
+		o.fates = map[fate]bool{}
 	}
-	o.fates[token] = stranded
+	o.fates[f] = true
 }
 
 // Filed is an item of the ledger that this run wrote.
@@ -118,11 +124,11 @@ func (o *Order) checkSequence(end Position) {
 }
 
 func (o *Order) checkClaims(end Position) {
-	for token, stranded := range o.fates {
-		if kept := o.holds(end, token); kept && stranded {
-			o.complain("the token of %v was refused as stranded, but that write was kept", token)
-		} else if !kept && !stranded {
-			o.complain("the token of %v was honoured under a later epoch, but that write was stranded", token)
+	for told := range o.fates {
+		if kept := o.holds(end, told.token); kept && told.stranded {
+			o.complain("the token of %v was refused as stranded, but that write was kept", told.token)
+		} else if !kept && !told.stranded {
+			o.complain("the token of %v was honoured under a later epoch, but that write was stranded", told.token)
 		}
 	}
 	if at := o.furthestUnjudged; at.Epoch >= end.Epoch && at.Seq > o.start.At.Seq {

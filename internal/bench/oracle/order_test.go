@@ -58,6 +58,11 @@ func TestTakeovers(t *testing.T) {
 		"a kept write is called stranded":         {func(t *trial) { t.ToldStranded(Position{1, 2}); t.Close(end, ledger) }, "was kept"},
 		"a stranded token is honoured":            {func(t *trial) { t.Honoured(Position{1, 3}, end); t.Close(end, ledger) }, "was stranded"},
 		"a read shows writes that nobody made":    {func(t *trial) { t.Saw(Sight{Position{2, 9}, 0, 1}); t.Close(end, ledger) }, "never acknowledged"},
+		"a true answer follows a false one": {func(t *trial) {
+			t.Honoured(Position{1, 3}, end)
+			t.ToldStranded(Position{1, 3})
+			t.Close(end, ledger)
+		}, "was stranded"},
 		"a repeat is applied again after a move": {func(t *trial) {
 			t.put(3, Position{2, 4}, Position{3, 5})
 			t.Close(Position{3, 5}, ledger)
