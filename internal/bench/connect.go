@@ -36,7 +36,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if c.TwoSites = layout.Witness == nil; !c.TwoSites {
 		urls = append(urls, layout.Witness.HTTP)
 	}
-	c.Meter = NewScraper(http, urls).Meter
+	c.Meter = newScraper(http, urls).meter
 	tls, err := layout.TLS()
 	if err != nil {
 		return nil, err

@@ -36,8 +36,8 @@ func (r *run) meter(ctx context.Context) {
 	}
 }
 
-// Scraper is a meter that reads each server's own /metrics, and so works across machines.
-type Scraper struct {
+// scraper is a meter that reads each server's own /metrics, and so works across machines.
+type scraper struct {
 	client  *http.Client
 	servers []scraped
 }
@@ -49,18 +49,18 @@ type scraped struct {
 	total               float64
 }
 
-// NewScraper returns a meter of the servers at the given base URLs.
-func NewScraper(client *http.Client, urls []string) *Scraper {
-	s := &Scraper{client: client}
+// newScraper returns a meter of the servers at the given base URLs.
+func newScraper(client *http.Client, urls []string) *scraper {
+	s := &scraper{client: client}
 	for _, url := range urls {
 		s.servers = append(s.servers, scraped{url: url + "/metrics"})
 	}
 	return s
 }
 
-// Meter is for [Config.Meter]. A server that does not answer is caught up with when it does; one
+// meter is for [Config.Meter]. A server that does not answer is caught up with when it does; one
 // that dies takes with it only what it used since the last call.
-func (s *Scraper) Meter(ctx context.Context) (cpuSeconds float64, memoryBytes uint64) {
+func (s *scraper) meter(ctx context.Context) (cpuSeconds float64, memoryBytes uint64) {
 	ctx, cancel := context.WithTimeout(ctx, meterTimeout)
 	defer cancel()
 	memory := make([]float64, len(s.servers))
@@ -93,7 +93,7 @@ func (s *Scraper) Meter(ctx context.Context) (cpuSeconds float64, memoryBytes ui
 }
 
 // scrape returns the metrics of the process, or none if there is no answer.
-func (s *Scraper) scrape(ctx context.Context, url string) map[string]float64 {
+func (s *scraper) scrape(ctx context.Context, url string) map[string]float64 {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil

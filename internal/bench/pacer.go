@@ -38,55 +38,7 @@ const (
 	longestNap  = 20 * time.Millisecond
 	// mostUnanswered bounds the generator's memory when the target stops answering.
 	mostUnanswered = 500_000
-	// thinkTime is from the intended send of a conditional update's read to that of its write.
-	thinkTime = 10 * time.Millisecond
 )
-
-// plan is a phase as this part runs it.
-type plan struct {
-	workload.Phase
-	index          int
-	from, to       time.Duration
-	rate           float64 // of arrivals
-	kinds, tenants workload.Table
-	keys           workload.Table
-	hot            map[int]bool // by rank
-}
-
-func (r *run) plan() []*plan {
-	w := r.Workload
-	keys := map[float64]workload.Table{}
-	var plans []*plan
-	for i, phase := range w.Phases {
-		p := &plan{Phase: phase, index: i, from: w.Start(i), to: w.Start(i + 1)}
-		shares, hot := w.Shares(i)
-		mine := make([]float64, len(r.tenants))
-		for j, t := range r.tenants {
-			mine[j] = shares[t.rank]
-		}
-		rates := append(spread(phase.WritesPerS, phase.WriteMix.Weights()), spread(phase.ReadsPerS, phase.ReadMix.Weights())...)
-		// A conditional update starts with a get, which is one of the phase's gets.
-		rates[get] = max(0, rates[get]-rates[conditionalUpdate])
-		if keys[phase.KeyZipf] == nil {
-			keys[phase.KeyZipf] = workload.NewTable(workload.Zipf(max(w.RecordsPerTenant, 1), phase.KeyZipf))
-		}
-		if p.rate = workload.Sum(rates) * workload.Sum(mine); p.rate > 0 {
-			p.kinds, p.tenants, p.keys, p.hot = workload.NewTable(rates), workload.NewTable(mine), keys[phase.KeyZipf], hot
-		}
-		plans = append(plans, p)
-	}
-	return plans
-}
-
-// spread divides a rate by weights.
-func spread(rate float64, weights []float64) []float64 {
-	if total := workload.Sum(weights); total > 0 {
-		for i := range weights {
-			weights[i] *= rate / total
-		}
-	}
-	return weights
-}
 
 // offer sends a phase's operations. It returns when the last is sent, not when it is answered.
 func (r *run) offer(ctx context.Context, p *plan) {

@@ -172,64 +172,6 @@ func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return clock.Sleep(ctx, at-r.now())
 }
 
-// ask makes one call in a region and waits for it, with the target's own retries.
-func (r *run) ask(ctx context.Context, region pb.Region, timeout time.Duration, request *pb.Request) client.Result {
-	return r.wait(ctx, client.Call{Request: request, Prefer: region, Pinned: true, Timeout: timeout})
-}
-
-func (r *run) wait(ctx context.Context, call client.Call) client.Result {
-	answered := make(chan client.Result, 1)
-	call.Done = func(result client.Result) { answered <- result }
-	r.Target.Send(call)
-	select {
-	case result := <-answered:
-		return result
-	case <-ctx.Done():
-		return client.Result{Err: pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "%v", ctx.Err())}
-	}
-}
-
-// insist repeats a call while it is refused for a reason that may pass, for as long as it has patience.
-func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request) (*pb.Response, error) {
-	for deadline := time.Now().Add(r.Patience); ; {
-		result := r.ask(ctx, region, min(r.Patience, 5*time.Minute), request)
-		if result.Err == nil {
-			return result.Response, nil
-		}
-		if !result.Err.Code.Passing() || time.Now().After(deadline) || !clock.Sleep(ctx, 200*time.Millisecond) {
-			return nil, result.Err
-		}
-	}
-}
-
-// note changes the verdict.
-func (r *run) note(change func(*results.Verdict)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	change(&r.raw.Verdict)
-}
-
-// wrong counts a wrong answer about a tenant.
-func (r *run) wrong(t *tenant, format string, args ...any) {
-	r.accuse(&r.raw.Verdict.WrongAnswers, t, format, args...)
-}
-
-// lost counts a lost write of a tenant.
-func (r *run) lost(t *tenant, format string, args ...any) {
-	r.accuse(&r.raw.Verdict.LostWrites, t, format, args...)
-}
-
-func (r *run) accuse(count *uint64, t *tenant, format string, args ...any) {
-	const mostEvidence = 20
-	r.note(func(v *results.Verdict) {
-		if *count++; *count <= mostEvidence {
-			line := fmt.Sprintf("at %.2f s, tenant %s: %s", r.now().Seconds(), t.name, fmt.Sprintf(format, args...))
-			v.Evidence = append(v.Evidence, line)
-			fmt.Fprintln(r.Progress, "WRONG:", line)
-		}
-	})
-}
-
 func (r *run) say(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

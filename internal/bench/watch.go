@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/results"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -44,7 +43,7 @@ func (r *run) watch(ctx context.Context, region pb.Region) {
 	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
 	served := r.now()
 	for due := r.now(); r.sleepUntil(ctx, due); due = max(due+statusGap, r.now()) {
-		status := r.wait(ctx, client.Call{Request: request, Prefer: region, Pinned: true, Timeout: statusTimeout}).Response.GetStatus()
+		status := r.ask(ctx, region, statusTimeout, request).Response.GetStatus()
 		if ctx.Err() != nil {
 			return
 		}

@@ -5,12 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"time"
 
-	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
-	"tidewell.dev/homeport/internal/bench/results"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -27,16 +23,6 @@ type write struct {
 	sendings     int // not yet ended
 	acknowledged bool
 	condemned    bool // its condition failed
-}
-
-// sending is one buyer's attempt to have a write applied.
-type sending struct {
-	operation
-	write *write
-	// timed is false for a repeat, and once the buyer has given up.
-	timed   bool
-	inDoubt bool // an attempt may have been applied
-	sentFar bool
 }
 
 // bulkyBytes of documents take long enough to make that they would hold up a pacer's next arrivals.
@@ -136,148 +122,4 @@ func (w *write) launch(op operation) {
 func (w *write) repeat(op operation) {
 	op.region, op.moved = op.run.avoidDown(w.repeatIn), false
 	(&sending{operation: op, write: w}).dispatch()
-}
-
-func (s *sending) dispatch() {
-	s.sentFar = s.far()
-	s.send(s.write.request, s.sentFar && s.run.regions[s.region].parted.Load(), s.answered)
-}
-
-func (s *sending) answered(result client.Result) {
-	defer s.run.unanswered.Add(-1)
-	w, refusal := s.write, result.Err
-	if refusal == nil {
-		s.acknowledged(result.Response.GetCommit(), result.Attempts > 1)
-		return
-	}
-	series := results.Write
-	if s.far() {
-		series = results.FarWrite
-	}
-	// The key is judged before the condition, so no earlier attempt was applied either.
-	if refusal.Code == pb.Code_CODE_PRECONDITION_FAILED && w.If != nil {
-		if s.timed {
-			s.record(series, conditionFailed, "")
-		}
-		s.end(func() { w.condemned = true })
-		return
-	}
-	s.inDoubt = s.inDoubt || refusal.OutcomeUnknown
-	if s.timed && s.moveOn(refusal) {
-		s.dispatch()
-		return
-	}
-	if s.timed {
-		s.refuse(series, refusal)
-	} else if !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_DISK_FULL {
-		s.run.wrong(s.tenant, "a repeat of write %d was refused: %v", w.Serial, refusal)
-	}
-	if s.timed = false; s.inDoubt && (refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL) {
-		s.settleLater()
-	} else {
-		s.end(func() {})
-	}
-}
-
-// settleLater repeats a write that the buyer gave up on, until an answer says where it stands.
-func (s *sending) settleLater() {
-	r := s.run
-	if r.now() > r.Workload.Length()+r.Patience {
-		return
-	}
-	r.unanswered.Add(1)
-	time.AfterFunc(min(max((r.now()-s.intended)/4, 100*time.Millisecond), 5*time.Second), func() {
-		defer r.unanswered.Add(-1)
-		s.region = r.avoidDown(s.tenant.owner())
-		s.send(s.write.request, true, s.answered)
-	})
-}
-
-func (s *sending) acknowledged(ack *pb.CommitResponse, retried bool) {
-	t, w := s.tenant, s.write
-	written := token{text: ack.GetToken(), at: oracle.Position{Epoch: ack.GetEpoch(), Seq: ack.GetSeq()}, key: w.Keys[0]}
-	t.learnEpoch(written.at.Epoch)
-	switch {
-	case !s.timed:
-	// A far write that is retried through a takeover ends up at the owner, but that is not why it waited.
-	case s.region != ownerOf(written.at.Epoch) || s.sentFar && retried:
-		s.record(results.FarWrite, served, "")
-	default:
-		s.record(results.Write, served, "")
-		s.run.offerToProbe(t, written)
-	}
-	s.end(func() {
-		w.acknowledged = true
-		t.order.Acknowledged(&w.Write, written.at)
-		if written.at.Compare(t.latest.at) > 0 {
-			t.latest = written
-		}
-	})
-}
-
-// end notes the sending's outcome under the tenant's lock, and ends the write or repeats it.
-func (s *sending) end(note func()) {
-	t, w := s.tenant, s.write
-	t.mu.Lock()
-	note()
-	w.sendings--
-	again := w.sendings > 0 && !w.repeatAtOnce
-	if w.sendings == 0 {
-		if w.condemned && !w.acknowledged {
-			t.order.ConditionFailed(&w.Write)
-		}
-		t.order.End(&w.Write)
-	}
-	t.mu.Unlock()
-	if again {
-		w.repeat(s.operation)
-	}
-}
-
-// conditional is a read, and then a write on condition that the record is still as it was read.
-// The write is due a fixed time after the read was, so a slow read cannot slow the arrivals.
-type conditional struct {
-	operation
-	write *write
-	due   time.Duration
-	// waits counts down what must come before the write: the read's answer, and the time.
-	waits atomic.Int32
-	etag  string
-	seed  uint64
-}
-
-func (p *pacer) startConditional(op operation) {
-	c := &conditional{operation: op, write: p.newWrite(op.tenant), due: op.intended + thinkTime, seed: p.content.Uint64()}
-	c.intended = c.due
-	c.waits.Store(2)
-	p.unanswered.Add(1)
-	p.thinking = append(p.thinking, c)
-
-	rd := &read{operation: op}
-	rd.then = func(seen *oracle.Sight, etag string) {
-		c.write.If, c.etag, c.region = seen, etag, rd.region
-		c.proceed()
-	}
-	op.tenant.mu.Lock()
-	rd.key = p.drawKey(op.tenant)
-	op.tenant.mu.Unlock()
-	rd.dispatch()
-}
-
-func (c *conditional) proceed() {
-	if c.waits.Add(-1) > 0 {
-		return
-	}
-	defer c.run.unanswered.Add(-1)
-	t, w := c.tenant, c.write
-	if w.If == nil {
-		c.record(results.Write, refused, "unread")
-		return
-	}
-	w.Keys = []uint32{w.If.Key}
-	t.mu.Lock()
-	t.begin(w)
-	t.mu.Unlock()
-	c.run.compose(t, w, c.etag, rand.New(rand.NewPCG(c.seed, 0)))
-	w.launch(c.operation)
 }
