@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
-
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // checker holds what is known of the whole cluster. A tenant holds the rest.
@@ -122,39 +119,4 @@ func (c *checker) checkCreations(names []string) {
 	if uint64(len(gone)) > undone {
 		c.violate(ruleTenantKept, "more tenants are gone than the takeovers report undone", gone[:undone+1]...)
 	}
-}
-
-// during returns a fault of the kind that was in force at some time from start to end, or nil.
-func (c *checker) during(kind string, start, end time.Duration) *Fault {
-	for _, f := range c.faults {
-		if f.Kind == kind && f.overlaps(start, end) {
-			return f
-		}
-	}
-	return nil
-}
-
-const forever = time.Duration(1<<63 - 1)
-
-// disksLostSince reports whether what either region held at that time may have been lost.
-func (c *checker) disksLostSince(at time.Duration) bool {
-	return c.during(LostDisks, at, forever) != nil
-}
-
-// disksLostIn is disksLostSince for one region.
-func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
-	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
-		return f.Kind == LostDisks && f.Target == region.Name() && f.overlaps(at, forever)
-	})
-}
-
-// copyGivenUp reports whether what a region held at that time may not have survived: it lost its
-// disks, or the other did, and a false word then let those old disks take over.
-func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
-	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && c.during(FalseWord, at, forever) != nil
-}
-
-// rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.
-func (c *checker) rivalMayFollow(at time.Duration) bool {
-	return c.during(FalseWord, at, forever) != nil || c.during(Rivals, at, forever) != nil
 }

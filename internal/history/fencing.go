@@ -44,13 +44,6 @@ func (t *tenant) checkFencing() {
 	}
 }
 
-// takerLostDisks reports whether the one region that can strand a write lost its disks between the write and a time.
-func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
-	return slices.ContainsFunc(t.faults, func(f *Fault) bool {
-		return f.Kind == LostDisks && f.Target == writerOf(w.epoch).Other().Name() && f.overlaps(w.sent, by)
-	})
-}
-
 func (t *tenant) firstAckByEpoch() map[uint64]*Call {
 	began := map[uint64]*Call{}
 	for _, w := range t.writes {

@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -81,17 +80,6 @@ func (t *tenant) checkReplay(w, replay *write) {
 			t.violate(ruleResolution, "a replay without force overwrote a change to "+op.Key, w, replay, v)
 		}
 	}
-}
-
-// partlyKnown reports whether the tenant may have had writes that the history does not show.
-func (t *tenant) partlyKnown() bool { return len(t.trunk.holes) > 0 || t.disksLostSince(0) }
-
-// takeoverMayFollow reports whether something acknowledged then may have been stranded later.
-// The item's own takeover came before it, so that takes a second one, which may
-// have undone the first.
-func (t *tenant) takeoverMayFollow(item *pb.StrandedWrite, at time.Duration) bool {
-	later := func(takeover *pb.Takeover) bool { return takeover.Term > item.Term }
-	return t.Takeovers > 1 || slices.ContainsFunc(t.final[0].takeovers, later) || t.disksLostSince(at)
 }
 
 func hasPut(ops []*pb.Op) bool {

@@ -162,7 +162,7 @@ func (o *observer) log(origin pb.Region, shard uint32) {
 func (o *observer) tokens(h *History) {
 	answers := []pb.Code{pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_STRANDED, pb.Code_CODE_LOST}
 	if slices.ContainsFunc(h.Faults, func(f *Fault) bool { return f.Kind == LostDisks }) {
-		answers = append(answers, pb.Code_CODE_NOT_CAUGHT_UP) // see disowned
+		answers = append(answers, pb.Code_CODE_NOT_CAUGHT_UP) // kept for the checker to condemn, and not waited out
 	}
 	probes, last := map[string]*Call{}, map[string]*Call{}
 	first := map[slot]*Call{}

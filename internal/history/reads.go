@@ -3,7 +3,6 @@ package history
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -198,93 +197,4 @@ func (r *reader) finalFloor(call *Call) floor {
 		return floor{r.trunk, last.seq, last}
 	}
 	return floor{r.trunk, r.trunk.end(), r.info}
-}
-
-// fit looks on the lines for a position above the floors that the read shows. It returns how much
-// of the trunk the read must have included, whichever of them it was.
-func (r *reader) fit(call *Call, lines []*line, floors []floor) (trunkSeq uint64, ok bool) {
-	for _, l := range lines {
-		from, allowed := uint64(0), true
-		for _, f := range floors {
-			from, allowed = max(from, f.seq), allowed && f.allows(l)
-		}
-		if !allowed || call.Final && l != r.trunk {
-			continue
-		}
-		seq, found := r.firstShown(call, l, from)
-		if w := l.write(seq); !found || w != nil && w.sent > call.End {
-			continue
-		}
-		if l != r.trunk {
-			seq = min(seq, l.fork)
-		}
-		if !ok || seq < trunkSeq {
-			trunkSeq, ok = seq, true
-		}
-	}
-	return trunkSeq, ok
-}
-
-// firstShown returns the first position of a line, from a given one on, that the read shows.
-func (r *reader) firstShown(call *Call, l *line, from uint64) (uint64, bool) {
-	if page := call.Response.GetList(); page != nil {
-		if w := l.write(page.Seq); page.Seq < from || page.Seq > l.end() || w != nil && w.epoch > page.Epoch {
-			return 0, false
-		}
-		_, differs := r.firstDifference(call, l)
-		return page.Seq, !differs
-	}
-	key, got := call.Request.GetGet().Key, call.Response.GetGet()
-	if got.GetSeq() != 0 {
-		v, sure := l.at(key, got.Seq)
-		return got.Seq, from <= got.Seq && got.Seq <= l.end() && (!sure || v.shows(got.Value, got.Etag))
-	}
-	if w := r.etags[got.GetEtag()]; w != nil && l.write(w.seq) == w {
-		from = max(from, w.seq) // only a shortcut
-	}
-	for seq, more := from, from <= l.end(); more; seq, more = l.nextChange(key, seq) {
-		if v, sure := l.at(key, seq); !sure || v.shows(got.GetValue(), got.GetEtag()) {
-			return seq, true
-		}
-	}
-	return 0, false
-}
-
-// firstDifference compares a page with a line at the page's own position.
-func (r *reader) firstDifference(call *Call, l *line) (key string, differs bool) {
-	request, page := call.Request.GetList(), call.Response.GetList()
-	listed := map[string]bool{}
-	for i, item := range page.Items {
-		v, sure := l.at(item.Key, page.Seq)
-		if sure && !v.shows(item.Value, item.Etag) || !strings.HasPrefix(item.Key, request.Prefix) || i > 0 && page.Items[i-1].Key >= item.Key {
-			return item.Key, true
-		}
-		listed[item.Key] = true
-	}
-	n := len(page.Items)
-	for _, key := range r.keys {
-		// Cursors are opaque, so at an open end the page answers only up to its own items.
-		before := request.Cursor != "" && (n == 0 || key < page.Items[0].Key)
-		beyond := page.Next != "" && (n == 0 || key > page.Items[n-1].Key)
-		if listed[key] || before || beyond || !strings.HasPrefix(key, request.Prefix) {
-			continue
-		}
-		if v, sure := l.at(key, page.Seq); sure && len(v.value) > 0 {
-			return key, true
-		}
-	}
-	return "", false
-}
-
-// contradiction returns a read that fits nowhere, and the nearest thing that contradicts it.
-func (r *reader) contradiction(call *Call) []any {
-	if page := call.Response.GetList(); page != nil {
-		if key, differs := r.firstDifference(call, r.trunk); differs {
-			v, _ := r.trunk.at(key, page.Seq)
-			return []any{call, "at that seq, for " + key + ", " + v.String()}
-		}
-	} else if w := r.etags[call.Response.GetGet().GetEtag()]; w != nil {
-		return []any{call, "its ETag is of " + w.String()}
-	}
-	return []any{call}
 }

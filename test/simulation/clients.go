@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/history/workload"
+	"tidewell.dev/homeport/internal/history/market"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -16,7 +16,7 @@ const actor = "simulation"
 // clients sends requests straight to the nodes' cores, and records each in the history.
 type clients struct {
 	r         *run
-	market    *workload.Market
+	market    *market.Market
 	creations []*pb.Request
 	working   bool
 	// lastWrites numbers the documents that are written once the faults are over.
@@ -25,7 +25,7 @@ type clients struct {
 
 func newClients(r *run, seed uint64) *clients {
 	c := &clients{r: r}
-	c.market, c.creations = workload.NewMarket(seed, "shop", r.tenants)
+	c.market, c.creations = market.New(seed, "shop", r.tenants)
 	c.market.Reconcile = true
 	return c
 }

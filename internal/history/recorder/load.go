@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewell.dev/homeport/internal/history/workload"
+	"tidewell.dev/homeport/internal/history/market"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Load describes the traffic. See package workload for what it is made of.
+// Load describes the traffic. See package market for what it is made of.
 type Load struct {
 	Seed uint64
 	// Prefix starts the name of each tenant. No such tenant may exist yet.
@@ -33,9 +33,9 @@ const burst = 3
 // Run creates the tenants, unless the context ends first, and starts the load. That goes on whatever
 // the answers until stop is called, which returns once the last call has ended and may be called again.
 func (r *Recorder) Run(ctx context.Context, load Load) (stop func(), err error) {
-	market, creations := workload.NewMarket(load.Seed, load.Prefix, load.Tenants)
-	market.Reconcile = load.Reconcile
-	b := &buyers{Recorder: r, market: market}
+	m, creations := market.New(load.Seed, load.Prefix, load.Tenants)
+	m.Reconcile = load.Reconcile
+	b := &buyers{Recorder: r, market: m}
 	if err := b.create(ctx, creations); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ type buyers struct {
 	*Recorder
 	running  sync.WaitGroup
 	marketMu sync.Mutex
-	market   *workload.Market
+	market   *market.Market
 }
 
 func (b *buyers) create(ctx context.Context, creations []*pb.Request) error {

@@ -1,9 +1,9 @@
-// Package workload makes the requests that a history is recorded of. They are chosen to give the
+// Package market makes the requests that a history is recorded of. They are chosen to give the
 // checker the most to judge: few, contended records; every document unique; and retries, tokens
 // and epochs carried from one region to the other and from long ago.
 //
 // It has no clock and does no I/O, so with one seed and the same answers it repeats itself exactly.
-package workload
+package market
 
 import (
 	"fmt"
@@ -53,9 +53,9 @@ type side struct {
 	offsets map[string]uint64 // how far each log was read
 }
 
-// NewMarket returns a market whose tenants' names start with prefix, and the requests that create
+// New returns a market whose tenants' names start with prefix, and the requests that create
 // them. Even ones have their home in East and odd ones in West.
-func NewMarket(seed uint64, prefix string, tenants int) (*Market, []*pb.Request) {
+func New(seed uint64, prefix string, tenants int) (*Market, []*pb.Request) {
 	m := &Market{
 		rand: rand.New(rand.NewPCG(seed, 0)), prefix: prefix,
 		byName: map[string]*tenant{}, sides: map[pb.Region]*side{},

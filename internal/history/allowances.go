@@ -1,0 +1,73 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Some faults change what is promised. These say when; docs/testing.md says what each excuses.
+
+// during returns a fault of the kind that was in force at some time from start to end, or nil.
+func (c *checker) during(kind string, start, end time.Duration) *Fault {
+	for _, f := range c.faults {
+		if f.Kind == kind && f.overlaps(start, end) {
+			return f
+		}
+	}
+	return nil
+}
+
+const forever = time.Duration(1<<63 - 1)
+
+// disksLostSince reports whether what either region held at that time may have been lost.
+func (c *checker) disksLostSince(at time.Duration) bool {
+	return c.during(LostDisks, at, forever) != nil
+}
+
+// disksLostIn is disksLostSince for one region.
+func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
+		return f.Kind == LostDisks && f.Target == region.Name() && f.overlaps(at, forever)
+	})
+}
+
+// copyGivenUp reports whether what a region held at that time may not have survived: it lost its
+// disks, or the other did, and a false word then let those old disks take over.
+func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
+	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && c.during(FalseWord, at, forever) != nil
+}
+
+// rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.
+func (c *checker) rivalMayFollow(at time.Duration) bool {
+	return c.during(FalseWord, at, forever) != nil || c.during(Rivals, at, forever) != nil
+}
+
+// partlyKnown reports whether the tenant may have had writes that the history does not show.
+func (t *tenant) partlyKnown() bool { return len(t.trunk.holes) > 0 || t.disksLostSince(0) }
+
+// takeoverMayFollow reports whether something acknowledged then may have been stranded later.
+// The item's own takeover came before it, so that takes a second one, which may
+// have undone the first.
+func (t *tenant) takeoverMayFollow(item *pb.StrandedWrite, at time.Duration) bool {
+	later := func(takeover *pb.Takeover) bool { return takeover.Term > item.Term }
+	return t.Takeovers > 1 || slices.ContainsFunc(t.final[0].takeovers, later) || t.disksLostSince(at)
+}
+
+// takerLostDisks reports whether the one region that can strand a write lost its disks between the write and a time.
+func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
+	return slices.ContainsFunc(t.faults, func(f *Fault) bool {
+		return f.Kind == LostDisks && f.Target == writerOf(w.epoch).Other().Name() && f.overlaps(w.sent, by)
+	})
+}
+
+// doubtful reports whether the writes before a branch may not be the ones that the trunk has,
+// because some of them were lost with their disks.
+func (t *tenant) doubtful(l *line) bool {
+	if l == t.trunk {
+		return false
+	}
+	first := l.writes[0]
+	return t.copyGivenUp(writerOf(first.epoch), first.sent)
+}
