@@ -13,7 +13,7 @@ import (
 
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/oracle"
-	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/clusterfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -26,7 +26,7 @@ func plainHTTP(ctx context.Context, at site, c bench.Config) (lines string, err 
 	if err := bench.Load(ctx, c); err != nil {
 		return "", err
 	}
-	layout, err := local.Read(filepath.Join(at.dir, "cluster.json"))
+	layout, err := clusterfile.Read(filepath.Join(at.dir, "cluster.json"))
 	if err != nil {
 		return "", err
 	}

@@ -11,7 +11,7 @@ import (
 	"tidewell.dev/homeport/compare/postgres"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/workload"
-	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/clusterfile"
 )
 
 // system starts a fresh cluster at a site, and points a run at it.
@@ -40,7 +40,7 @@ func homeport(name, binary string) system {
 			return nil, err
 		}
 		clusterFile := filepath.Join(at.dir, "cluster.json")
-		layout, err := local.Read(clusterFile)
+		layout, err := clusterfile.Read(clusterFile)
 		if err == nil {
 			err = execute("taskset", "-a", "-p", "-c", at.otherCPUs, strconv.Itoa(layout.Link.PID))
 		}

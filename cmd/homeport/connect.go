@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/clusterfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -59,7 +59,7 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 
 func connect(command *cobra.Command) (*session, error) {
 	flag := func(name string) string { return command.Flags().Lookup(name).Value.String() }
-	layout, err := local.Read(flag("cluster"))
+	layout, err := clusterfile.Read(flag("cluster"))
 	if err != nil {
 		return nil, fmt.Errorf("%w\nName the cluster's file with --cluster or HOMEPORT_CLUSTER, or start one here with `homeport local up --detach`", err)
 	}
@@ -70,10 +70,8 @@ func connect(command *cobra.Command) (*session, error) {
 	s := &session{ctx: command.Context(), terminal: newTerminal(command, flag("json") == "true")}
 	seeds := map[pb.Region][]string{}
 	for _, region := range []pb.Region{pb.East, pb.West} {
-		for _, node := range layout.Regions[region.Name()] {
-			if only := flag("region"); only == "" || only == region.Name() {
-				seeds[region] = append(seeds[region], node.GRPC)
-			}
+		if only := flag("region"); only == "" || only == region.Name() {
+			seeds[region] = layout.Seeds(region)
 		}
 		if len(seeds[region]) > 0 {
 			s.regions = append(s.regions, region)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/history/recorder"
-	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -86,7 +86,7 @@ func (r *recording) newRecorder() (*recorder.Recorder, error) {
 	if r.load.Rate < 1 || r.load.Tenants < 1 {
 		return nil, errors.New("--rate and --tenants must be at least 1")
 	}
-	layout, err := local.Read(r.cluster)
+	layout, err := clusterfile.Read(r.cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -5,15 +5,18 @@ import (
 	"path/filepath"
 	"slices"
 
+	pb "tidewell.dev/homeport/proto/homeportv1"
+
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 )
 
 // Connect points the run at the Homeport cluster that a cluster.json describes. Unless faults are
 // external, a workload that has any needs a local cluster.
 func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect func(), err error) {
-	layout, err := local.Read(clusterFile)
+	layout, err := clusterfile.Read(clusterFile)
 	if err != nil {
 		return nil, err
 	}
@@ -26,22 +29,12 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
-	var urls []string
-	seeds := map[string][]string{}
-	for region, nodes := range layout.Regions {
-		for _, node := range nodes {
-			urls, seeds[region] = append(urls, node.HTTP), append(seeds[region], node.GRPC)
-		}
-	}
-	if c.TwoSites = layout.Witness == nil; !c.TwoSites {
-		urls = append(urls, layout.Witness.HTTP)
-	}
-	c.Meter = newScraper(http, urls).meter
+	c.TwoSites, c.Meter = layout.Witness == nil, newScraper(http, layout.Servers()).meter
 	tls, err := layout.TLS()
 	if err != nil {
 		return nil, err
 	}
-	target, err := client.New(client.Config{East: seeds["east"], West: seeds["west"], Token: layout.Token, TLS: tls})
+	target, err := client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls})
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +46,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 }
 
 // openFaults makes sure that the workload's faults can be made, before the load takes its time.
-func openFaults(w *workload.Workload, layout *local.Layout, dir string) (func(workload.Event) error, error) {
+func openFaults(w *workload.Workload, layout *clusterfile.Layout, dir string) (func(workload.Event) error, error) {
 	faults := slices.DeleteFunc(w.Schedule(), workload.Event.IsOrder)
 	if len(faults) == 0 {
 		return nil, nil

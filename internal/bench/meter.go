@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/clusterfile"
 )
 
 const (
@@ -49,11 +50,10 @@ type scraped struct {
 	total               float64
 }
 
-// newScraper returns a meter of the servers at the given base URLs.
-func newScraper(client *http.Client, urls []string) *scraper {
+func newScraper(client *http.Client, servers []clusterfile.Node) *scraper {
 	s := &scraper{client: client}
-	for _, url := range urls {
-		s.servers = append(s.servers, scraped{url: url + "/metrics"})
+	for _, server := range servers {
+		s.servers = append(s.servers, scraped{url: server.HTTP + "/metrics"})
 	}
 	return s
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local/link"
 )
 
@@ -58,7 +59,7 @@ func (c *Cluster) path(parts ...string) string { return filepath.Join(c.dir, fil
 func (c *Cluster) LayoutPath() string { return c.path(layoutFile) }
 
 // Layout reads cluster.json.
-func (c *Cluster) Layout() (*Layout, error) { return Read(c.LayoutPath()) }
+func (c *Cluster) Layout() (*clusterfile.Layout, error) { return clusterfile.Read(c.LayoutPath()) }
 
 // LogPath is where a process's output goes.
 func (c *Cluster) LogPath(name string) string { return c.path("logs", name+".log") }
@@ -104,7 +105,7 @@ func (c *Cluster) save(s *state) error {
 	if err != nil {
 		return err
 	}
-	layout := Layout{Token: token, Regions: map[string][]Node{}, Link: &Node{Name: linkName, PID: c.lastPID(linkName)}}
+	layout := clusterfile.Layout{Token: token, Regions: map[string][]clusterfile.Node{}, Link: &clusterfile.Node{Name: linkName, PID: c.lastPID(linkName)}}
 	if s.TLS {
 		layout.CA = c.path("certs", certs.AuthorityFile)
 	}
@@ -121,8 +122,8 @@ func (c *Cluster) save(s *state) error {
 	return errors.Join(writeJSON(c.path(stateFile), s), writeJSON(c.path(planFile), plan), writeJSON(c.LayoutPath(), layout))
 }
 
-func (c *Cluster) describe(s *state, m member) Node {
-	n := Node{Name: m.name, HTTP: "http://" + m.http, GRPC: m.grpc, Peer: m.peer, PID: c.lastPID(m.name)}
+func (c *Cluster) describe(s *state, m member) clusterfile.Node {
+	n := clusterfile.Node{Name: m.name, HTTP: "http://" + m.http, GRPC: m.grpc, Peer: m.peer, PID: c.lastPID(m.name)}
 	if s.TLS {
 		n.HTTP = "https://" + m.http
 	}

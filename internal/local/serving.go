@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tidewell.dev/homeport/internal/clusterfile"
 )
 
 // servingPatience is how long WaitServing gives any one process.
@@ -33,11 +35,8 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 		return err
 	}
 	defer client.CloseIdleConnections()
-	processes := layout.Nodes()
-	if layout.Witness != nil {
-		processes = append(processes, *layout.Witness)
-	}
-	var asked []Node
+	processes := layout.Servers()
+	var asked []clusterfile.Node
 	for _, nodes := range layout.Regions {
 		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)
 	}
@@ -61,7 +60,7 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 }
 
 // probe says why a process does not serve.
-func probe(ctx context.Context, client *http.Client, token string, p Node, askStatus bool) error {
+func probe(ctx context.Context, client *http.Client, token string, p clusterfile.Node, askStatus bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || !askStatus {

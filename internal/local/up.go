@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -162,7 +163,7 @@ func (c *Cluster) issueMissing(s *state) error {
 }
 
 // AddNode launches one more node of a region. It joins when the region is told to add it.
-func (c *Cluster) AddNode(region string) (added Node, err error) {
+func (c *Cluster) AddNode(region string) (added clusterfile.Node, err error) {
 	if _, err := otherRegion(region); err != nil {
 		return added, err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/history/recorder"
 	"tidewell.dev/homeport/internal/local"
@@ -33,7 +34,7 @@ type run struct {
 	*recorder.Recorder
 	t        *testing.T
 	cluster  *harness.Cluster
-	layout   *local.Layout
+	layout   *clusterfile.Layout
 	stopLoad func()
 	history  *history.History // set by finish
 

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 )
 
@@ -115,7 +116,7 @@ func (c *Cluster) Must(err error) {
 }
 
 // Node returns a node, or the witness, as cluster.json has it now.
-func (c *Cluster) Node(name string) local.Node {
+func (c *Cluster) Node(name string) clusterfile.Node {
 	c.t.Helper()
 	n, err := c.find(name)
 	c.Must(err)

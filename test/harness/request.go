@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/clusterfile"
 )
 
 // Answer is what came of a request. Err is set if there was no answer.
@@ -48,20 +48,17 @@ func (c *Cluster) Do(node, method, path, body string, headers ...string) Answer 
 	return Answer{Status: response.StatusCode, Header: response.Header, Body: string(content), Err: err}
 }
 
-func (c *Cluster) find(name string) (local.Node, error) {
+func (c *Cluster) find(name string) (clusterfile.Node, error) {
 	layout, err := c.Layout()
 	if err != nil {
-		return local.Node{}, err
+		return clusterfile.Node{}, err
 	}
-	if layout.Witness != nil && layout.Witness.Name == name {
-		return *layout.Witness, nil
-	}
-	for _, n := range layout.Nodes() {
+	for _, n := range layout.Servers() {
 		if n.Name == name {
 			return n, nil
 		}
 	}
-	return local.Node{}, fmt.Errorf("there is no node %q", name)
+	return clusterfile.Node{}, fmt.Errorf("there is no node %q", name)
 }
 
 // OK returns nil for an answer in the 200s, and otherwise all there is to say of it.

@@ -20,7 +20,7 @@ var rows = [][]string{
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
 	{"history", "operate/snapshot"},
 	{"local", "node"},
-	{"node/api", "node/console", "client", "machine/process", "machine/sim"},
+	{"node/api", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "core"},
 	{"core/router"},
 	{"core/failover", "core/mirror", "core/witness"},

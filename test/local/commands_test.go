@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/test/harness"
 )
@@ -43,14 +44,10 @@ func upArguments(t *testing.T, dir string, more ...string) []string {
 	return append([]string{"local", "up", "--dir", dir, "--base-port", strconv.Itoa(harness.Ports(t)), "--shards", "8", "--memory", "512MiB"}, more...)
 }
 
-func everyProcess(c *harness.Cluster) []local.Node {
+func everyProcess(c *harness.Cluster) []clusterfile.Node {
 	layout, err := c.Layout()
 	c.Must(err)
-	all := append(layout.Nodes(), *layout.Link)
-	if layout.Witness != nil {
-		all = append(all, *layout.Witness)
-	}
-	return all
+	return append(layout.Servers(), *layout.Link)
 }
 
 // state returns a process's state as ps has it, or "" if it has ended.
@@ -62,10 +59,10 @@ func state(pid int) string {
 	return ""
 }
 
-func allEnd(t *testing.T, processes []local.Node) {
+func allEnd(t *testing.T, processes []clusterfile.Node) {
 	t.Helper()
 	harness.Eventually(t, "every process ends", func() error {
-		if i := slices.IndexFunc(processes, func(p local.Node) bool { return state(p.PID) != "" }); i >= 0 {
+		if i := slices.IndexFunc(processes, func(p clusterfile.Node) bool { return state(p.PID) != "" }); i >= 0 {
 			return fmt.Errorf("%s lives", processes[i].Name)
 		}
 		return nil
@@ -162,7 +159,7 @@ func TestKillPauseAndWipe(t *testing.T) {
 
 	before, bystander := c.Node("east-2"), c.Node("east-0")
 	do("kill", "east-2")
-	allEnd(t, []local.Node{before})
+	allEnd(t, []clusterfile.Node{before})
 	do("start", "east")
 	if after := c.Node("east-2"); after.PID == before.PID || state(after.PID) == "" || c.Node("east-0").PID != bystander.PID {
 		t.Errorf("east-2 went from pid %d to %d, and east-0 from %d to %d", before.PID, after.PID, bystander.PID, c.Node("east-0").PID)

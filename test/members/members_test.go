@@ -3,7 +3,6 @@ package members
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/client"
@@ -81,7 +80,7 @@ func TestARollingRestartLosesNoRequest(t *testing.T) {
 	r := start(t, local.Options{Nodes: 4})
 	layout, err := r.Layout()
 	r.Must(err)
-	for _, n := range slices.Concat(layout.Nodes(), []local.Node{*layout.Witness}) {
+	for _, n := range layout.Servers() {
 		r.Must(r.Stop(n.Name))
 		r.Must(r.Start(n.Name))
 		r.ready(n.Name)

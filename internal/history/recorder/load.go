@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/history/market"
-	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -92,7 +92,7 @@ func (b *buyers) offer(ctx context.Context, region pb.Region, gap time.Duration)
 	}
 }
 
-func (b *buyers) buy(region pb.Region, node local.Node) {
+func (b *buyers) buy(region pb.Region, node clusterfile.Node) {
 	b.marketMu.Lock()
 	request := b.market.Next(region)
 	b.marketMu.Unlock()

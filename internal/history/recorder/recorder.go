@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -33,7 +33,7 @@ const (
 
 // Recorder is safe for concurrent use.
 type Recorder struct {
-	layout *local.Layout
+	layout *clusterfile.Layout
 	client *http.Client
 	began  time.Time
 
@@ -45,7 +45,7 @@ type Recorder struct {
 }
 
 // New returns a recorder of a cluster. Its clock starts now.
-func New(layout *local.Layout) (*Recorder, error) {
+func New(layout *clusterfile.Layout) (*Recorder, error) {
 	tls, err := layout.TLS()
 	if err != nil {
 		return nil, err
@@ -132,10 +132,10 @@ func (r *Recorder) ask(region pb.Region, request *pb.Request) (call *history.Cal
 }
 
 // likeliestFirst shuffles the nodes, and puts those last that have kept a call waiting.
-func (r *Recorder) likeliestFirst(nodes []local.Node) []local.Node {
+func (r *Recorder) likeliestFirst(nodes []clusterfile.Node) []clusterfile.Node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var prompt, slow []local.Node
+	var prompt, slow []clusterfile.Node
 	for _, i := range rand.Perm(len(nodes)) {
 		if since, waiting := r.silent[nodes[i].Name]; waiting && r.Now()-since > promptly {
 			slow = append(slow, nodes[i])
@@ -149,7 +149,7 @@ func (r *Recorder) likeliestFirst(nodes []local.Node) []local.Node {
 const notSent = "not sent: no connection could be made"
 
 // send makes one attempt, and does not record it.
-func (r *Recorder) send(region pb.Region, node local.Node, request *pb.Request) *history.Call {
+func (r *Recorder) send(region pb.Region, node clusterfile.Node, request *pb.Request) *history.Call {
 	route := routeOf(request)
 	call := &history.Call{Start: r.Now(), Region: region, Node: node.Name, Request: request}
 	r.mu.Lock()
@@ -186,7 +186,7 @@ func (r *Recorder) send(region pb.Region, node local.Node, request *pb.Request) 
 	return call
 }
 
-func (r *Recorder) exchange(node local.Node, route *route) (*http.Response, []byte, error) {
+func (r *Recorder) exchange(node clusterfile.Node, route *route) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	request, err := route.request(ctx, node.HTTP, r.layout.Token)

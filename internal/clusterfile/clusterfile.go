@@ -1,4 +1,8 @@
-package local
+// Package clusterfile reads cluster.json, which tells tools where a cluster is.
+//
+// A local cluster writes its own. For one on separate machines, write it by hand: it needs the token,
+// each node's name, http and grpc, and with TLS the ca.
+package clusterfile
 
 import (
 	"crypto/tls"
@@ -10,10 +14,10 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/certs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Layout is cluster.json, which tells tools where a cluster is. For a cluster on separate machines,
-// write one by hand: it needs the token, each node's name, http and grpc, and with TLS the ca.
+// Layout is the whole file.
 type Layout struct {
 	Token string `json:"token"`
 	// CA is the path of the authority's certificate, from the file's own folder. Without one there is no TLS.
@@ -36,9 +40,13 @@ type Node struct {
 
 // Read reads a cluster.json.
 func Read(path string) (*Layout, error) {
-	l := new(Layout)
-	if err := readJSON(path, l); err != nil {
+	content, err := os.ReadFile(path)
+	if err != nil {
 		return nil, err
+	}
+	l := new(Layout)
+	if err := json.Unmarshal(content, l); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(l.Nodes()) == 0 {
 		return nil, fmt.Errorf(`%s lists no node under "regions", in "east" or "west"`, path)
@@ -50,7 +58,23 @@ func Read(path string) (*Layout, error) {
 }
 
 // Nodes returns East's nodes and then West's.
-func (l *Layout) Nodes() []Node { return slices.Concat(l.Regions[east], l.Regions[west]) }
+func (l *Layout) Nodes() []Node { return slices.Concat(l.Regions["east"], l.Regions["west"]) }
+
+// Servers returns the nodes, and then the witness if there is one.
+func (l *Layout) Servers() []Node {
+	if l.Witness == nil {
+		return l.Nodes()
+	}
+	return append(l.Nodes(), *l.Witness)
+}
+
+// Seeds returns the gRPC addresses of a region's nodes.
+func (l *Layout) Seeds(region pb.Region) (addresses []string) {
+	for _, node := range l.Regions[region.Name()] {
+		addresses = append(addresses, node.GRPC)
+	}
+	return addresses
+}
 
 // TLS returns a client's configuration, or nil if the cluster serves clients without TLS.
 func (l *Layout) TLS() (*tls.Config, error) {
@@ -71,27 +95,4 @@ func (l *Layout) HTTPClient() (*http.Client, error) {
 		return nil, err
 	}
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}, nil
-}
-
-func readJSON(path string, v any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(content, v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// writeJSON replaces a file in one step, since others read it without a lock.
-func writeJSON(path string, v any) error {
-	content, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".new", append(content, '\n'), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }
