@@ -3,9 +3,7 @@ package core_test
 import (
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -24,9 +22,10 @@ const east, west = pb.East, pb.West
 type cluster struct {
 	testing.TB
 	*sim.World
-	config core.Config
-	nodes  map[pb.Region][]*node
-	turn   int
+	config  core.Config
+	nodes   map[pb.Region][]*node
+	witness *sim.Machine
+	turn    int
 }
 
 type node struct {
@@ -56,7 +55,8 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 		c.Logs = slog.NewTextHandler(t.Output(), nil)
 	}
 	if c.config.Witness != "" {
-		witness.New(c.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0))
+		c.witness = c.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0)
+		witness.New(c.witness)
 	}
 	for _, region := range []pb.Region{east, west} {
 		for i := range nodes {
@@ -95,28 +95,33 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *vfs.MemFS) {
 
 // restartNode cuts a node's power for a moment.
 func (c *cluster) restartNode(region pb.Region, n *node) {
-	disk := c.disks(region)[slices.Index(c.nodes[region], n)]
-	n.machine.Kill()
-	_ = n.core.Close()
-	c.startNode(region, n, disk)
+	n.kill()
+	c.startNode(region, n, n.disk)
+}
+
+// synced returns what a power loss would leave of the node's disk now.
+func (n *node) synced() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// kill cuts the node's power.
+func (n *node) kill() {
+	if !n.machine.Dead() {
+		n.machine.Kill()
+		n.disk = n.synced()
+		_ = n.core.Close()
+	}
 }
 
 // disks returns what a power loss would leave of a region's disks now.
 func (c *cluster) disks(region pb.Region) (disks []*vfs.MemFS) {
 	for _, n := range c.nodes[region] {
-		disks = append(disks, n.disk.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(1, 1))}))
+		disks = append(disks, n.synced())
 	}
 	return disks
 }
 
 func (c *cluster) kill(region pb.Region) {
-	disks := c.disks(region)
-	for i, n := range c.nodes[region] {
-		if !n.machine.Dead() {
-			n.machine.Kill()
-			_ = n.core.Close()
-			n.disk = disks[i]
-		}
+	for _, n := range c.nodes[region] {
+		n.kill()
 	}
 }
 
@@ -131,20 +136,37 @@ func (c *cluster) restartWith(region pb.Region, disks []*vfs.MemFS) {
 	c.start(region)
 }
 
-func (c *cluster) cut() {
+// sever cuts the link, and lets no time pass.
+func (c *cluster) sever() {
 	c.Blocked = func(from, to machine.Peer) bool {
 		return from.Site != to.Site && from.Site != machine.Witness && to.Site != machine.Witness
 	}
+}
+
+// cut waits until both regions have noticed.
+func (c *cluster) cut() {
+	c.sever()
 	c.Run(2500 * time.Millisecond)
 }
 
 func (c *cluster) heal() { c.Blocked = nil }
 
-// do sends a request to each of a region's nodes in turn.
-func (c *cluster) do(region pb.Region, request *pb.Request) (response *pb.Response) {
+// next returns each of a region's first three nodes in turn, passing over a dead one.
+func (c *cluster) next(region pb.Region) *node {
+	if c.turn++; c.nodes[region][c.turn%3].machine.Dead() {
+		c.turn++
+	}
+	return c.nodes[region][c.turn%3]
+}
+
+func (c *cluster) do(region pb.Region, request *pb.Request) *pb.Response {
 	c.Helper()
-	c.turn++
-	c.nodes[region][c.turn%3].core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r })
+	return c.doAt(c.next(region), request)
+}
+
+func (c *cluster) doAt(n *node, request *pb.Request) (response *pb.Response) {
+	c.Helper()
+	n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r })
 	if !c.RunUntil(time.Minute, func() bool { return response != nil }) {
 		c.Fatalf("no answer to %v", request)
 	}
@@ -219,16 +241,6 @@ func (c *cluster) ledger(region pb.Region) []*pb.StrandedWrite {
 
 func (c *cluster) takeovers(region pb.Region) []*pb.Takeover {
 	return c.must(region, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}).GetListTakeovers().Items
-}
-
-func put(tenant, key, value, idempotencyKey string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
-		Tenant: tenant, Ops: []*pb.Op{{Key: key, Value: []byte(value)}}, IdempotencyKey: idempotencyKey,
-	}}}
-}
-
-func get(tenant, key, after string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: tenant, Key: key, After: after}}}
 }
 
 func equal[T comparable](c *cluster, what string, got, want T) {

@@ -62,7 +62,7 @@ func TestWritesInFlightBehindAMoveGoToTheNewOwner(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.slowDisks(east)
-	c.submit(east, &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: west, Tenants: []string{"acme"}}}})
+	c.submit(east, move(west, "acme"))
 	var acknowledged uint64
 	c.stream(east, "acme", time.Second, func(_ *node, r *pb.Response) {
 		if r.GetCommit() != nil {

@@ -52,7 +52,7 @@ func FuzzMangledMessages(f *testing.F) {
 		c.bustle(time.Second)
 		c.cut()
 		c.bustle(time.Second)
-		c.submit(west, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: east}}})
+		c.submit(west, failover(east))
 		c.survive(6 * time.Second)
 		old := c.disks(east)
 		c.heal()
@@ -77,8 +77,7 @@ func (c *cluster) survive(d time.Duration) {
 }
 
 func (c *cluster) submit(region pb.Region, request *pb.Request) {
-	c.turn++
-	c.nodes[region][c.turn%3].core.Submit("test", []*pb.Request{request}, func(*pb.Response) {})
+	c.next(region).core.Submit("test", []*pb.Request{request}, func(*pb.Response) {})
 }
 
 // bustle sends requests of many kinds to both regions, whatever becomes of them.

@@ -12,21 +12,11 @@ import (
 
 func twoSites(config *core.Config) { config.Witness = "" }
 
-func confirmDown(from pb.Region) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from, ConfirmDown: true}}}
-}
-
 // leaderOf returns the node that leads a tenant's shard, and the region's other nodes.
 func (c *cluster) leaderOf(region pb.Region, tenant string) (leader *node, others []*node) {
 	leads := func(s *pb.ShardStatus) bool { return s.Shard == pb.ShardOf(tenant, c.config.Shards) }
 	i := slices.IndexFunc(c.nodes[region], func(n *node) bool { return slices.ContainsFunc(n.core.Vitals().Led, leads) })
 	return c.nodes[region][i], slices.Delete(slices.Clone(c.nodes[region]), i, i+1)
-}
-
-func (c *cluster) doAt(n *node, request *pb.Request) (response *pb.Response) {
-	n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r })
-	c.RunUntil(time.Minute, func() bool { return response != nil })
-	return response
 }
 
 // holdUp sends a request to a node whose messages to its neighbours take half a minute just then, and waits for them.

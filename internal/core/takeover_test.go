@@ -9,10 +9,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func resolve(id string, discard bool) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Discard: discard}}}
-}
-
 func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
@@ -59,7 +55,7 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 `)
 	equal(c, "stranded writes", c.takeovers(east)[0].StrandedWrites, 5)
 
-	c.must(west, &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: east}}})
+	c.must(west, failback(east))
 	c.awaitOwner("acme", east)
 	stale := put("acme", "a", "1", "")
 	stale.GetCommit().Epoch = 1
@@ -107,7 +103,7 @@ func TestRivalTakeoversEndWithOneOwnerAndHigherEpochs(t *testing.T) {
 	c.create("bolt", west)
 	c.cut()
 	for _, region := range []pb.Region{east, west} {
-		c.must(region, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: region.Other(), ConfirmDown: true}}})
+		c.must(region, confirmDown(region.Other()))
 	}
 	c.awaitOwner("acme", west)
 	c.awaitOwner("bolt", east)
