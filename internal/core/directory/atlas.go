@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -30,4 +32,32 @@ type Geography interface {
 	Near() *Atlas
 	// Far returns the other region's, or nil before the regions have met.
 	Far() *Atlas
+}
+
+// newAtlas returns what the rest of the node sees of a chart, or nil unless it places every group.
+func newAtlas(c *chart, site machine.Site, shards int) *Atlas {
+	if len(c.Groups) != shards+1 {
+		return nil
+	}
+	a := &Atlas{Members: make([]Member, len(c.Members))}
+	index := make(map[string]int, len(c.Members))
+	for i, m := range c.Members {
+		index[m.Name] = i
+		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
+	}
+	groups := make([][]int, len(c.Groups))
+	all := make([]int, 0, 3*len(c.Groups))
+	for i, g := range c.Groups {
+		start := len(all)
+		for _, name := range holders(g) {
+			if at, ok := index[name]; ok {
+				all = append(all, at)
+			}
+		}
+		if groups[i] = slices.Clip(all[start:]); len(groups[i]) == 0 {
+			return nil
+		}
+	}
+	a.Shards, a.Directory = groups[:shards:shards], groups[shards]
+	return a
 }

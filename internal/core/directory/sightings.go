@@ -54,3 +54,19 @@ func (st *steward) sight(c *contact) {
 		st.sightings[found.Group] = s
 	}
 }
+
+// likelyHolders returns the nodes that have a group, by the best evidence, with one that is up first.
+func (st *steward) likelyHolders(g *group) []string {
+	names := holders(findGroup(st.near.chart, g.Id))
+	if s := st.sighting(g.Id); s.copy.GetLeading() {
+		names = withFirst(append(without(g.Nodes, without(g.Nodes, s.copy.Voters)), without(s.copy.Voters, g.Nodes)...), s.node)
+	}
+	isStranger := func(name string) bool { return findMember(st.chart(), name) == nil }
+	if len(names) == 0 || slices.ContainsFunc(names, isStranger) {
+		names = g.Nodes
+	}
+	if at := slices.IndexFunc(names, st.up); at > 0 {
+		return withFirst(names, names[at])
+	}
+	return names
+}

@@ -135,18 +135,3 @@ func (st *steward) observed() *chart {
 	}
 	return seen
 }
-
-func (st *steward) likelyHolders(g *group) []string {
-	names := holders(findGroup(st.near.chart, g.Id))
-	if s := st.sighting(g.Id); s.copy.GetLeading() {
-		names = withFirst(append(without(g.Nodes, without(g.Nodes, s.copy.Voters)), without(s.copy.Voters, g.Nodes)...), s.node)
-	}
-	isStranger := func(name string) bool { return findMember(st.chart(), name) == nil }
-	if len(names) == 0 || slices.ContainsFunc(names, isStranger) {
-		names = g.Nodes
-	}
-	if at := slices.IndexFunc(names, st.up); at > 0 {
-		return withFirst(names, names[at])
-	}
-	return names
-}
