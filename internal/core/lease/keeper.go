@@ -199,13 +199,13 @@ func (k *keeper) hasVote() bool {
 
 func (k *keeper) witnessUp(now machine.Instant) bool {
 	if k.witness == nil && now.Sub(k.began) < Gap {
-		return k.share.word.GetWitnessUp() // the last leader's word, until there has been time to ask
+		return k.share.bulletin.GetWitnessUp() // the last leader's, until there has been time to ask
 	}
 	return k.registered() && k.witness.GetActive() && now.Sub(k.witnessHeard) < Gap
 }
 
-func (k *keeper) word(now machine.Instant) *leasepb.Word {
-	return &leasepb.Word{
+func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
+	return &leasepb.Bulletin{
 		Ripe:      k.current() && k.rules() && now.Sub(k.outstanding) >= waitOut,
 		Waiting:   k.waiting(),
 		Vouched:   !k.waiting() && k.charter.GetVouched(),

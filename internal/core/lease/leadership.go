@@ -52,7 +52,7 @@ func (s *Service) leadership() *leadership {
 	return s.leading
 }
 
-// refresh shows the keeper the charter, and takes its word for this node.
+// refresh shows the keeper the charter, and takes its bulletin for this node.
 func (l *leadership) refresh() {
 	s, now := l.s, l.s.m.Now()
 	charter := l.keeper.charter
@@ -67,7 +67,7 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.observe(now, charter, s.directory.Restart().Nonce)
-	s.view.share.word, s.view.share.wordAsked = l.keeper.word(now), now
+	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
 }
 
 // afterBarrier runs f once a quorum read has shown that the keeper's charter is the latest.
@@ -177,7 +177,7 @@ func (l *leadership) swap() {
 func (l *leadership) nudge() {
 	s, now := l.s, l.s.m.Now()
 	share, near := &s.view.share, s.directory.Near()
-	news := &leasepb.Share{Reign: share.reign, Word: share.word}
+	news := &leasepb.Share{Reign: share.reign, Bulletin: share.bulletin}
 	if now < share.expires {
 		news.Remaining = 1
 	}

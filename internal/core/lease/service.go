@@ -75,16 +75,16 @@ func (s *Service) Holds(term uint64) bool {
 // Standing implements Holder.
 func (s *Service) Standing() Standing {
 	v := s.published.Load()
-	reign, word := v.share.reign, v.share.word
+	reign, bulletin := v.share.reign, v.share.bulletin
 	witness := "down"
 	if s.config.Witness == "" {
 		witness = "none"
-	} else if word.GetWitnessUp() {
+	} else if bulletin.GetWitnessUp() {
 		witness = "up"
 	}
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
-		Ripe: word.GetRipe(), Waiting: word.GetWaiting(), Vouched: word.GetVouched(),
+		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
 		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.seen(), Witness: witness,
 	}
 }
@@ -113,7 +113,7 @@ func (s *Service) tick() {
 // and between two sites nothing else would start its lease.
 func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 	share := &s.view.share
-	holding, age := now < share.expires, now.Sub(share.wordAsked)
+	holding, age := now < share.expires, now.Sub(share.bulletinAsked)
 	every := shareEvery(s.directory.Near())
 	if holding && age < every {
 		return nil
@@ -145,7 +145,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			offer.LinkSilence = int64(s.m.Now().Sub(seen))
 		}
 		if s.leadership() != nil {
-			offer.Word = share.word
+			offer.Bulletin = share.bulletin
 		}
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
 	case *leasepb.Envelope_Share:

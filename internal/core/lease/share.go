@@ -18,29 +18,28 @@ type share struct {
 	floor   uint64
 	expires machine.Instant
 
-	// word is the leader's latest, and wordAsked is when it was asked for.
-	word      *leasepb.Word
-	wordAsked machine.Instant
+	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
+	bulletin      *leasepb.Bulletin
+	bulletinAsked machine.Instant
 }
 
 func (s *share) holds(now machine.Instant, term uint64) bool {
 	return now < s.expires && term >= s.floor
 }
 
-// learn adopts a higher reign, and reports whether it was one.
-func (s *share) learn(r *leasepb.Reign) bool {
+// learn adopts a higher reign.
+func (s *share) learn(r *leasepb.Reign) {
 	if !r.Outranks(s.reign) {
-		return false
+		return
 	}
 	s.reign, s.floor = r, max(s.floor, r.Floor(s.region))
 	if r.Deposed() == s.region {
 		s.expires = 0
 	}
-	if s.word.GetRipe() {
-		s.word = s.word.CloneVT()
-		s.word.Ripe = false // it was said of another reign
+	if s.bulletin.GetRipe() {
+		s.bulletin = s.bulletin.CloneVT()
+		s.bulletin.Ripe = false // it was said of another reign
 	}
-	return true
 }
 
 // extend takes a lease that counts from asked.
@@ -64,7 +63,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	s.learn(offer.GetReign())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), length)))
-	if offer.GetWord() != nil && asked >= s.wordAsked {
-		s.word, s.wordAsked = offer.GetWord(), asked
+	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
+		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
 	}
 }

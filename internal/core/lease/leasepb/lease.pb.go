@@ -815,7 +815,7 @@ type Share struct {
 	// Nanoseconds.
 	Remaining int64 `protobuf:"varint,3,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// Only the directory's leader sets it.
-	Word *Word `protobuf:"bytes,4,opt,name=word,proto3" json:"word,omitempty"`
+	Bulletin *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// Nanoseconds since the link was last seen up, or zero if the sender does not know.
 	LinkSilence   int64 `protobuf:"varint,5,opt,name=link_silence,json=linkSilence,proto3" json:"link_silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -873,9 +873,9 @@ func (x *Share) GetRemaining() int64 {
 	return 0
 }
 
-func (x *Share) GetWord() *Word {
+func (x *Share) GetBulletin() *Bulletin {
 	if x != nil {
-		return x.Word
+		return x.Bulletin
 	}
 	return nil
 }
@@ -887,8 +887,8 @@ func (x *Share) GetLinkSilence() int64 {
 	return 0
 }
 
-// Word is the part of a standing that only the directory's leader knows.
-type Word struct {
+// Bulletin is the part of a standing that only the directory's leader knows.
+type Bulletin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ripe          bool                   `protobuf:"varint,1,opt,name=ripe,proto3" json:"ripe,omitempty"`
 	Waiting       bool                   `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
@@ -898,20 +898,20 @@ type Word struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Word) Reset() {
-	*x = Word{}
+func (x *Bulletin) Reset() {
+	*x = Bulletin{}
 	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Word) String() string {
+func (x *Bulletin) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Word) ProtoMessage() {}
+func (*Bulletin) ProtoMessage() {}
 
-func (x *Word) ProtoReflect() protoreflect.Message {
+func (x *Bulletin) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -923,33 +923,33 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Word.ProtoReflect.Descriptor instead.
-func (*Word) Descriptor() ([]byte, []int) {
+// Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
+func (*Bulletin) Descriptor() ([]byte, []int) {
 	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Word) GetRipe() bool {
+func (x *Bulletin) GetRipe() bool {
 	if x != nil {
 		return x.Ripe
 	}
 	return false
 }
 
-func (x *Word) GetWaiting() bool {
+func (x *Bulletin) GetWaiting() bool {
 	if x != nil {
 		return x.Waiting
 	}
 	return false
 }
 
-func (x *Word) GetVouched() bool {
+func (x *Bulletin) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
 	}
 	return false
 }
 
-func (x *Word) GetWitnessUp() bool {
+func (x *Bulletin) GetWitnessUp() bool {
 	if x != nil {
 		return x.WitnessUp
 	}
@@ -1018,14 +1018,14 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\t_replaces\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xcc\x01\n" +
+	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xd8\x01\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
-	"\tremaining\x18\x03 \x01(\x03R\tremaining\x12(\n" +
-	"\x04word\x18\x04 \x01(\v2\x14.homeport.lease.WordR\x04word\x12!\n" +
-	"\flink_silence\x18\x05 \x01(\x03R\vlinkSilence\"m\n" +
-	"\x04Word\x12\x12\n" +
+	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
+	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12!\n" +
+	"\flink_silence\x18\x05 \x01(\x03R\vlinkSilence\"q\n" +
+	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x1d\n" +
@@ -1062,7 +1062,7 @@ var file_internal_core_lease_leasepb_lease_proto_goTypes = []any{
 	(*WitnessAnswer)(nil),  // 7: homeport.lease.WitnessAnswer
 	(*ShareAsk)(nil),       // 8: homeport.lease.ShareAsk
 	(*Share)(nil),          // 9: homeport.lease.Share
-	(*Word)(nil),           // 10: homeport.lease.Word
+	(*Bulletin)(nil),       // 10: homeport.lease.Bulletin
 	(homeportv1.Region)(0), // 11: homeport.v1.Region
 }
 var file_internal_core_lease_leasepb_lease_proto_depIdxs = []int32{
@@ -1089,7 +1089,7 @@ var file_internal_core_lease_leasepb_lease_proto_depIdxs = []int32{
 	1,  // 20: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
 	3,  // 21: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
 	1,  // 22: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
-	10, // 23: homeport.lease.Share.word:type_name -> homeport.lease.Word
+	10, // 23: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name

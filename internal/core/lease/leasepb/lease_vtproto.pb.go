@@ -269,7 +269,7 @@ func (m *Share) CloneVT() *Share {
 	r.Asked = m.Asked.CloneVT()
 	r.Reign = m.Reign.CloneVT()
 	r.Remaining = m.Remaining
-	r.Word = m.Word.CloneVT()
+	r.Bulletin = m.Bulletin.CloneVT()
 	r.LinkSilence = m.LinkSilence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -282,11 +282,11 @@ func (m *Share) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Word) CloneVT() *Word {
+func (m *Bulletin) CloneVT() *Bulletin {
 	if m == nil {
-		return (*Word)(nil)
+		return (*Bulletin)(nil)
 	}
-	r := new(Word)
+	r := new(Bulletin)
 	r.Ripe = m.Ripe
 	r.Waiting = m.Waiting
 	r.Vouched = m.Vouched
@@ -298,7 +298,7 @@ func (m *Word) CloneVT() *Word {
 	return r
 }
 
-func (m *Word) CloneMessageVT() proto.Message {
+func (m *Bulletin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1081,8 +1081,8 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Word != nil {
-		size, err := m.Word.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Bulletin != nil {
+		size, err := m.Bulletin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1119,7 +1119,7 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Word) MarshalVT() (dAtA []byte, err error) {
+func (m *Bulletin) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1132,12 +1132,12 @@ func (m *Word) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Word) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Bulletin) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Word) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1521,8 +1521,8 @@ func (m *Share) SizeVT() (n int) {
 	if m.Remaining != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Remaining))
 	}
-	if m.Word != nil {
-		l = m.Word.SizeVT()
+	if m.Bulletin != nil {
+		l = m.Bulletin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LinkSilence != 0 {
@@ -1532,7 +1532,7 @@ func (m *Share) SizeVT() (n int) {
 	return n
 }
 
-func (m *Word) SizeVT() (n int) {
+func (m *Bulletin) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3289,7 +3289,7 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Word", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Bulletin", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3316,10 +3316,10 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Word == nil {
-				m.Word = &Word{}
+			if m.Bulletin == nil {
+				m.Bulletin = &Bulletin{}
 			}
-			if err := m.Word.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Bulletin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3364,7 +3364,7 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Word) UnmarshalVT(dAtA []byte) error {
+func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3387,10 +3387,10 @@ func (m *Word) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Word: wiretype end group for non-group")
+			return fmt.Errorf("proto: Bulletin: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Word: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Bulletin: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
