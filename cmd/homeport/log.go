@@ -145,18 +145,3 @@ func describeEntry(e *pb.LogEntry) string {
 	}
 	return text
 }
-
-// describeOps names the first operation of a write, and counts the rest.
-func describeOps[Op interface {
-	GetKey() string
-	GetValue() []byte
-}](ops []Op) string {
-	text := "put " + ops[0].GetKey()
-	if len(ops[0].GetValue()) == 0 {
-		text = "delete " + ops[0].GetKey()
-	}
-	if len(ops) > 1 {
-		text += fmt.Sprintf(" and %d more", len(ops)-1)
-	}
-	return text
-}

@@ -1,5 +1,8 @@
 // Command homeport is the whole product: a node, a witness, a cluster on one machine, and the
-// tools that operate them. Each subcommand has a file of its own.
+// tools that operate them.
+//
+// Each subcommand has a file of its name. Those that act on a running cluster share a session, which
+// asks the regions and prints to a terminal: see remote.
 package main
 
 import (

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,17 +27,6 @@ func operationsCommand() *cobra.Command {
 		}
 		return table.end("There have been no operations.", failures(answers))
 	})
-}
-
-// inTimeOrder merges the regions' lists.
-func inTimeOrder[T any](answers []answer[[]T], unixMs func(T) int64) (merged []answer[T]) {
-	for _, a := range answers {
-		for _, item := range a.value {
-			merged = append(merged, answer[T]{region: a.region, value: item})
-		}
-	}
-	slices.SortStableFunc(merged, func(a, b answer[T]) int { return cmp.Compare(unixMs(a.value), unixMs(b.value)) })
-	return merged
 }
 
 // follow takes a region's answer to an order, and shows the operation's progress until it ends.

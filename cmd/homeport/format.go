@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/node/api"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// labelled is a message whose JSON has one more member, to say where it came from.
+type labelled struct {
+	name, value string
+	message     proto.Message
+}
+
+func ofRegion(region pb.Region, message proto.Message) labelled {
+	return labelled{"region", region.Name(), message}
+}
+
+// encode gives a message the JSON that it has over HTTP.
+func encode(value any) []byte {
+	switch value := value.(type) {
+	case proto.Message:
+		return api.JSON(value)
+	case labelled:
+		return fmt.Appendf(nil, `{%q:%q,%s`, value.name, value.value, api.JSON(value.message)[1:])
+	}
+	encoded, err := json.Marshal(value)
+	cobra.CheckErr(err)
+	return encoded
+}
+
+func oneLine(document []byte) string {
+	var line bytes.Buffer
+	if json.Compact(&line, document) != nil {
+		return string(document)
+	}
+	return line.String()
+}
+
+func number[N int | uint32 | uint64](n N) string { return humanize.Comma(int64(n)) }
+
+// count returns such as "1 tenant" or "20,000 tenants".
+func count[N int | uint32 | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return number(n) + " " + noun
+}
+
+func seconds(s float64) string {
+	switch {
+	case s < 1:
+		return fmt.Sprintf("%.0f ms", s*1000)
+	case s < 60:
+		return fmt.Sprintf("%.1f s", s)
+	}
+	return (time.Duration(s) * time.Second).String()
+}
+
+func moment(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05Z") }
+
+// describeOps names the first operation of a write, and counts the rest.
+func describeOps[Op interface {
+	GetKey() string
+	GetValue() []byte
+}](ops []Op) string {
+	text := "put " + ops[0].GetKey()
+	if len(ops[0].GetValue()) == 0 {
+		text = "delete " + ops[0].GetKey()
+	}
+	if len(ops) > 1 {
+		text += fmt.Sprintf(" and %d more", len(ops)-1)
+	}
+	return text
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// answer is what one region said, or why it did not.
+type answer[T any] struct {
+	region pb.Region
+	value  T
+	err    error
+}
+
+// askEach asks the regions side by side and briefly, so that a dead one does not hide the other.
+func askEach[T any](s *session, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
+	ctx, cancel := context.WithTimeout(s.ctx, brief)
+	defer cancel()
+	answers := make([]answer[T], len(s.regions))
+	var asking sync.WaitGroup
+	for i, region := range s.regions {
+		asking.Go(func() {
+			value, err := ask(s.client.In(region), ctx)
+			answers[i] = answer[T]{region, value, err}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func failures[T any](answers []answer[T]) (err error) {
+	for _, a := range answers {
+		if a.err != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", a.region.Name(), a.err))
+		}
+	}
+	return err
+}
+
+// either returns the client of a region that answers, for requests that would not try the other by themselves.
+func (s *session) either() (*client.Client, error) {
+	answers := askEach(s, (*client.Client).Routes)
+	for _, a := range answers {
+		if a.err == nil {
+			return s.client.In(a.region), nil
+		}
+	}
+	return nil, failures(answers)
+}
+
+// inTimeOrder merges the regions' lists.
+func inTimeOrder[T any](answers []answer[[]T], unixMs func(T) int64) (merged []answer[T]) {
+	for _, a := range answers {
+		for _, item := range a.value {
+			merged = append(merged, answer[T]{region: a.region, value: item})
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b answer[T]) int { return cmp.Compare(unixMs(a.value), unixMs(b.value)) })
+	return merged
+}
