@@ -27,7 +27,7 @@ type recording struct {
 func recordCommand() *cobra.Command {
 	r := recording{load: recorder.Load{Reconcile: true}}
 	command := &cobra.Command{
-		Use:   "record HISTORY",
+		Use:   "record HISTORY --cluster FILE",
 		Short: "Load a cluster while you break it, and judge what its clients saw",
 		Long: `Record creates tenants of its own in a running cluster and sends them contended writes, retries
 and reads over HTTP, through every node. Meanwhile, kill, freeze and cut off whatever you like.
@@ -43,13 +43,14 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&r.cluster, "cluster", "cluster.json", "the file that says where the nodes are")
+	flags.StringVar(&r.cluster, "cluster", "", "the cluster.json that says where the nodes are")
 	flags.DurationVar(&r.duration, "for", time.Minute, "how long to send load")
 	flags.DurationVar(&r.recovery, "recovery", 3*time.Minute, "how long the cluster then has to recover")
 	flags.IntVar(&r.load.Rate, "rate", 500, "requests a second")
 	flags.IntVar(&r.load.Tenants, "tenants", 64, "tenants to start with")
 	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil, "regions in which you will destroy most copies of a shard; reported losses there are then allowed")
 	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
+	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command
 }
 
