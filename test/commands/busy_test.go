@@ -76,9 +76,7 @@ func TestABusyTenantIsExportedAndVerifiedAtOneWrite(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{})
 	homeport(t, c, "tenant", "create", "busy", "--home", "east")
-	cluster, err := client.New(client.Config{East: []string{c.Node("east-0").GRPC}, West: []string{c.Node("west-0").GRPC}, Token: c.Token})
-	c.Must(err)
-	defer cluster.Close()
+	cluster := c.Client()
 	busy := &busyTenant{client: cluster, commits: map[uint64][]*pb.Op{}}
 	for first := 0; first < busyKeys; first += 1000 {
 		var ops []*pb.Op

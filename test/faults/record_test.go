@@ -3,7 +3,6 @@ package faults
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -19,10 +18,6 @@ func TestRecordAndCheck(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, local.Options{})
 	path := filepath.Join(cluster.Dir, "history.jsonl")
-	homeport := func(arguments ...string) (string, error) {
-		output, err := exec.CommandContext(t.Context(), harness.Binary(t), arguments...).CombinedOutput()
-		return string(output), err
-	}
 
 	var faults sync.WaitGroup
 	faults.Go(func() {
@@ -33,12 +28,12 @@ func TestRecordAndCheck(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	output, err := homeport("record", path, "--cluster", cluster.LayoutPath(), "--for", "15s", "--rate", "200")
+	output, err := harness.Run(t, "record", path, "--cluster", cluster.LayoutPath(), "--for", "15s", "--rate", "200")
 	faults.Wait()
 	if err != nil || !strings.Contains(output, " 1 takeovers") {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	if output, err := homeport("check", path); err != nil {
+	if output, err := harness.Run(t, "check", path); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 
@@ -46,7 +41,7 @@ func TestRecordAndCheck(t *testing.T) {
 	recorded, err := os.ReadFile(path)
 	cluster.Must(err)
 	cluster.Must(os.WriteFile(path, append(recorded, `{"fault":{"start":0,"kind":"cut"}}`...), 0o600))
-	if output, err := homeport("check", path); err == nil || !strings.Contains(output, "a far write crossed a link that was cut") {
+	if output, err := harness.Run(t, "check", path); err == nil || !strings.Contains(output, "a far write crossed a link that was cut") {
 		t.Fatalf("an impossible history passed: %v\n%s", err, output)
 	}
 }

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -24,6 +25,15 @@ func Binary(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// Run runs homeport to its end, and returns all that it printed.
+func Run(t testing.TB, arguments ...string) (string, error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, Binary(t), arguments...).CombinedOutput()
+	return string(output), err
 }
 
 // build leaves the binary in bin/test, where go build finds it up to date for the next package.

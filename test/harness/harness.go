@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
 )
@@ -121,6 +122,15 @@ func (c *Cluster) Node(name string) clusterfile.Node {
 	n, err := c.find(name)
 	c.Must(err)
 	return n
+}
+
+// Client returns a Go client that is told of only the first node of each region, and closes it with the test.
+func (c *Cluster) Client() *client.Client {
+	c.t.Helper()
+	cl, err := client.New(client.Config{East: []string{c.Node("east-0").GRPC}, West: []string{c.Node("west-0").GRPC}, Token: c.Token})
+	c.Must(err)
+	c.t.Cleanup(func() { _ = cl.Close() })
+	return cl
 }
 
 // Patience is how long Eventually waits. It is long because it bounds a hang, and measures nothing.

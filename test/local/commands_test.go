@@ -2,7 +2,6 @@
 package local
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,25 +16,16 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// homeport runs the binary to its end.
-func homeport(t *testing.T, arguments ...string) (string, error) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, harness.Binary(t), arguments...).CombinedOutput()
-	return string(output), err
-}
-
 func succeeds(t *testing.T, arguments ...string) {
 	t.Helper()
-	if output, err := homeport(t, arguments...); err != nil {
+	if output, err := harness.Run(t, arguments...); err != nil {
 		t.Fatalf("homeport %s: %v\n%s", strings.Join(arguments, " "), err, output)
 	}
 }
 
 func fails(t *testing.T, saying string, arguments ...string) {
 	t.Helper()
-	if output, err := homeport(t, arguments...); err == nil || !strings.Contains(output, saying) {
+	if output, err := harness.Run(t, arguments...); err == nil || !strings.Contains(output, saying) {
 		t.Errorf("homeport %s: got %v and %q, want a failure that says %q", strings.Join(arguments, " "), err, output, saying)
 	}
 }

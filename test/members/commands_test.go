@@ -2,7 +2,6 @@ package members
 
 import (
 	"encoding/json"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,13 +15,12 @@ func TestTheNodeCommands(t *testing.T) {
 	r := start(t, local.Options{})
 	run := func(line string, succeeds bool, saying string) string {
 		t.Helper()
-		arguments := append(strings.Fields(line), "--cluster", r.LayoutPath())
-		output, err := exec.CommandContext(t.Context(), harness.Binary(t), arguments...).CombinedOutput()
-		if (err == nil) != succeeds || !regexp.MustCompile(saying).Match(output) {
+		output, err := harness.Run(t, append(strings.Fields(line), "--cluster", r.LayoutPath())...)
+		if (err == nil) != succeeds || !regexp.MustCompile(saying).MatchString(output) {
 			t.Fatalf("homeport %s: %v\n%s\nwant %s", line, err, output, saying)
 		}
 		t.Logf("$ homeport %s\n%s", line, output)
-		return string(output)
+		return output
 	}
 	run("node drain east-0", false, "add a node first")
 	run("node add east-3", false, "check that it runs")

@@ -36,14 +36,9 @@ func start(t *testing.T, o local.Options) *region {
 	t.Parallel()
 	o.Shards = shards
 	r := &region{Cluster: harness.Start(t, o), t: t}
-	var err error
-	r.client, err = client.New(client.Config{East: []string{r.Node("east-0").GRPC}, West: []string{r.Node("west-0").GRPC}, Token: r.Token})
-	r.Must(err)
+	r.client = r.Client()
 	r.east, r.west = r.client.In(pb.East), r.client.In(pb.West)
-	t.Cleanup(func() {
-		r.stop()
-		_ = r.client.Close()
-	})
+	t.Cleanup(r.stop)
 	for i := range buyers {
 		_, err := r.client.CreateTenant(t.Context(), shop(i), pb.East)
 		r.Must(err)

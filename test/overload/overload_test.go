@@ -26,14 +26,6 @@ const (
 
 func shop(i int) string { return fmt.Sprint("shop-", i%tenants) }
 
-func connect(t *testing.T, c *harness.Cluster) *client.Client {
-	t.Helper()
-	cl, err := client.New(client.Config{East: []string{c.Node("east-0").GRPC}, West: []string{c.Node("west-0").GRPC}, Token: c.Token})
-	c.Must(err)
-	t.Cleanup(func() { _ = cl.Close() })
-	return cl
-}
-
 // flood writes to East until the function that it returns is called, which counts the outcomes.
 func flood(cl *client.Client) (stop func() map[pb.Code]int) {
 	ops := make([]*pb.Op, records)
@@ -72,7 +64,7 @@ func flood(cl *client.Client) (stop func() map[pb.Code]int) {
 // During a cut only the witness renews East's lease, and only if East's directory gets its turn.
 func TestAFloodDuringACutIsShedAndCostsNoLease(t *testing.T) {
 	c := harness.Start(t, local.Options{Shards: 48})
-	cl, ctx := connect(t, c), t.Context()
+	cl, ctx := c.Client(), t.Context()
 	east, west := cl.In(pb.East), cl.In(pb.West)
 	for i := range tenants {
 		_, err := east.CreateTenant(ctx, shop(i), pb.East)
@@ -82,7 +74,7 @@ func TestAFloodDuringACutIsShedAndCostsNoLease(t *testing.T) {
 	c.Must(err)
 
 	c.Must(c.Cut())
-	stop, acknowledged := flood(connect(t, c)), 0
+	stop, acknowledged := flood(c.Client()), 0
 	quiet := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "quiet", Ops: []*pb.Op{{Key: "k", Value: []byte("1")}}}}}
 	for end := time.Now().Add(2 * lease.Silence); time.Now().Before(end); acknowledged++ {
 		ended := make(chan client.Result, 1)

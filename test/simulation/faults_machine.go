@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"time"
+)
+
+func (f *fault) killNode() {
+	f.note(f.kind, f.victim.name)
+	f.down(f.victim)
+}
+
+func (f *fault) pauseNode() {
+	f.note(f.kind, f.victim.name)
+	f.freeze(f.victim)
+}
+
+func (f *fault) slowDisk() {
+	if m := f.victim.machine; m != nil {
+		m.Slowness = pick(f.rand, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second)
+		f.note(f.kind, f.victim.name, "by", m.Slowness)
+		f.later(f.lasts, func() { m.Slowness = time.Millisecond })
+	}
+}
+
+// failingDisk fails the node's next fsync. It is restarted later, with only what was synced before.
+func (f *fault) failingDisk() {
+	if p := f.victim; p.core != nil {
+		f.note(f.kind, p.name)
+		p.disk.failing.Store(true)
+		f.later(f.lasts, func() {
+			f.kill(p, true)
+			f.revive(p)
+		})
+	}
+}
+
+func (f *fault) fullDisk() {
+	f.note(f.kind, f.victim.name)
+	disk := f.victim.disk
+	disk.setFree(1 << 20)
+	f.later(f.lasts, func() { disk.setFree(diskBytes / 2) })
+}
+
+// loseDisk brings one node back with an old or an empty disk.
+func (f *fault) loseDisk() {
+	if f.diskLost[f.region] {
+		return
+	}
+	f.diskLost[f.region] = true
+	empty := f.chance(0.4)
+	f.note(f.kind, f.victim.name, "empty", empty)
+	f.down(f.victim)
+	f.victim.swapDisk(empty)
+}
+
+func (p *process) swapDisk(empty bool) {
+	if p.disk = newDisk(); !empty {
+		p.disk = diskOf(diskOf(p.oldDisk).synced())
+	}
+}
+
+func (f *fault) wrongCalendar() {
+	if m := f.victim.machine; m != nil {
+		m.WallError = between(f.rand, -1000*time.Hour, 1000*time.Hour)
+		f.note(f.kind, f.victim.name, "by", m.WallError)
+	}
+}

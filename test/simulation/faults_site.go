@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Faults of a whole region more often last long enough for a takeover.
+func (f *fault) prolong() {
+	if f.chance(0.5) {
+		f.lasts += 7 * time.Second
+	}
+}
+
+func (f *fault) isolateRegion() {
+	f.prolong()
+	f.note(f.kind, f.region.Name())
+	f.block(bothWays(outOfSite(f.site())))
+}
+
+func (f *fault) killRegion() {
+	f.prolong()
+	f.note(f.kind, f.region.Name())
+	f.down(f.nodes[f.region]...)
+}
+
+func (f *fault) pauseRegion() {
+	f.prolong()
+	f.note(f.kind, f.region.Name())
+	f.freeze(f.nodes[f.region]...)
+}
+
+func (f *fault) upsetWitness() {
+	if f.witness == nil {
+		return
+	}
+	how := pick(f.rand, "kill", "kill", "pause", "cut")
+	f.note(how+"_witness", f.witness.name, "region", f.region.Name())
+	switch how {
+	case "kill":
+		f.down(f.witness)
+	case "pause":
+		f.freeze(f.witness)
+	default:
+		f.block(bothWays(fromSite(f.site(), machine.Witness)))
+	}
+}
+
+// loseRegionDisks brings a whole region back with old or empty disks. The other must keep its own.
+func (f *fault) loseRegionDisks() {
+	if f.regionLost == f.region.Other() || f.destroyed[f.region] != nil {
+		return
+	}
+	again := f.regionLost == f.region
+	f.regionLost, f.diskLost[f.region] = f.region, true
+	empty := f.chance(0.4)
+	if again && !empty && f.latest[f.region] > 0 {
+		// These disks may hold a takeover that the other region never saw, and has since made its own against.
+		f.noteLasting(history.Rivals, f.region)
+	}
+	f.note(f.kind, f.region.Name(), "empty", empty)
+	f.noteLasting(history.LostDisks, f.region)
+	if !empty {
+		f.noteLasting(history.OldDisks, f.region)
+	}
+	f.down(f.nodes[f.region]...)
+	for _, p := range f.nodes[f.region] {
+		p.swapDisk(empty)
+	}
+}
