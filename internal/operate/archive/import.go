@@ -93,11 +93,21 @@ func (c Cluster) importBatch(ctx context.Context, b *batch, done *counter) error
 	if len(b.ops) == 0 {
 		return nil
 	}
-	if _, err := c.Client.Commit(ctx, b.tenant, b.ops); err != nil {
-		return err
+	return c.put(ctx, b.tenant, b.ops, done)
+}
+
+// put commits the operations, in halves if need be: only the cluster knows how much they replace.
+func (c Cluster) put(ctx context.Context, tenant string, ops []*pb.Op, done *counter) error {
+	_, err := c.Client.Commit(ctx, tenant, ops)
+	switch half := len(ops) / 2; {
+	case err == nil:
+		done.add(Totals{Records: len(ops)})
+	case errors.Is(err, client.ErrTooLarge) && half > 0:
+		if err = c.put(ctx, tenant, ops[:half], done); err == nil {
+			err = c.put(ctx, tenant, ops[half:], done)
+		}
 	}
-	done.add(Totals{Records: len(b.ops)})
-	return nil
+	return err
 }
 
 // ensure creates a tenant above the epoch that its line gives. One that exists keeps its home and epoch.
