@@ -159,6 +159,28 @@ func TestRulesOfOtherFaults(t *testing.T) {
 	}
 }
 
+func TestAnExcuseCoversOnlyWhatItsFaultExplains(t *testing.T) {
+	calls, _ := sample(t)
+	start, end := calls[0].Start, calls[len(calls)-1].End
+	for _, k := range calls {
+		k.Unconfirmed = true
+		switch {
+		case k.Region != "west" || !k.ok() || k.Final || k.Start.Sub(start) < 5*time.Second:
+		case k.Kind == "list":
+			k.Status, k.Body = 404, `{"code":"tenant_not_found"}`
+		case k.Kind == "write":
+			fail("precondition_failed")(k)
+			k.Write.Cond, k.Write.Ops[0].Key = "*", "never-written"
+		}
+	}
+	if check(calls, faults{{start, end, "isolate", "west"}}).rules["P4 an isolated region serves reads, marked unconfirmed"].broken == 0 {
+		t.Error("an isolated region may forget its tenants")
+	}
+	if tally := check(calls, faults{{start, end, "false-word", "west"}}).rules["P3 a failed condition was false"]; tally == nil || tally.broken == 0 {
+		t.Error("after a false word any condition may fail")
+	}
+}
+
 func (k call) clone() *call {
 	if k.Write != nil {
 		w := *k.Write

@@ -35,9 +35,17 @@ func (j *judge) checkFenced(isolation fault, calls []*call) {
 		if k.Kind == "write" {
 			j.demand("P2 an isolated region stops writing within 5 s", !k.ok(), k)
 		} else if k.Kind == "list" && k.After == "" {
-			j.demand("P4 an isolated region serves reads, marked unconfirmed", (k.ok() || k.Status == 404) && k.Unconfirmed, k)
+			unheardOf := k.Status == 404 && !j.listedSince(isolation.start.Add(-5*time.Second), k)
+			j.demand("P4 an isolated region serves reads, marked unconfirmed", (k.ok() || unheardOf) && k.Unconfirmed, k)
 		}
 	}
+}
+
+// listedSince says whether a call's region had shown its tenant, between a time and the call.
+func (j *judge) listedSince(since time.Time, k *call) bool {
+	return slices.ContainsFunc(j.tenants[k.Tenant].calls, func(earlier *call) bool {
+		return earlier.Kind == "list" && earlier.ok() && earlier.Region == k.Region && earlier.Start.After(since) && earlier.End.Before(k.Start)
+	})
 }
 
 // checkNotQueued demands that a write sent into a cut is not applied on its far side, unless another attempt explains that.

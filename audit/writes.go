@@ -93,6 +93,7 @@ func (t *tenant) mayHold(w *write, v *version) bool {
 // checkOrder holds writes to real time: nothing that is sent may land behind what a client already knew.
 func (j *judge) checkOrder(t *tenant) {
 	var epochMarks, seqMarks []mark
+	ownMarks := map[string][]mark{} // by the region that wrote
 	for _, k := range t.calls {
 		if k.ok() && (k.Kind == "write" || k.Kind == "list") {
 			a := k.answer()
@@ -102,20 +103,23 @@ func (j *judge) checkOrder(t *tenant) {
 			}
 			if v := t.tokens[a.Token]; k.Kind == "write" && v != nil && !v.stranded {
 				seqMarks = append(seqMarks, mark{k, v.seq})
+				ownMarks[writer(v.epoch)] = append(ownMarks[writer(v.epoch)], mark{k, v.seq})
 			}
 		}
 	}
 	epochs, seqs := tideOf(epochMarks), tideOf(seqMarks)
+	own := map[string]tide{"east": tideOf(ownMarks["east"]), "west": tideOf(ownMarks["west"])}
 	for _, k := range t.calls {
 		if k.Kind != "write" {
 			continue
 		}
-		a, first := k.answer(), t.attempts[k.Write.ID][0]
-		if a.Code == "precondition_failed" && !j.faults.excuse(k, "lost-disks", "") && !j.faults.excuse(k, "false-word", "") {
-			j.demand("P3 a failed condition was false", t.any(k, "", seqs.before(k.Start).height, func(v *version) bool {
-				by := v.records[k.Write.Ops[0].Key]
-				return !t.mayHold(k.Write, v) || by != nil && by.etag == ""
-			}), k)
+		a := k.answer()
+		switch {
+		case a.Code != "precondition_failed" || j.faults.excuse(k, "lost-disks", ""):
+		case j.faults.excuse(k, "false-word", ""): // both regions write, and each knows only its own
+			j.checkFailedCondition(t, k, own[k.Region])
+		default:
+			j.checkFailedCondition(t, k, seqs)
 		}
 		if !k.ok() {
 			continue
@@ -124,7 +128,9 @@ func (j *judge) checkOrder(t *tenant) {
 		inForce := v != nil && !v.stranded
 		asked := k
 		if inForce {
-			asked = first // a repeat rightly gets an old answer
+			// A repeat rightly gets the answer to the first attempt that can have been applied.
+			tries := t.attempts[k.Write.ID]
+			asked = tries[slices.IndexFunc(tries, func(try *call) bool { return !try.refused() })]
 			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(asked.Start).height, seqs.before(asked.Start).by, k)
 		}
 		if known := epochs.before(asked.Start); a.Epoch < known.height && j.faults.excuse(asked, "false-word", "") {
@@ -133,4 +139,12 @@ func (j *judge) checkOrder(t *tenant) {
 			j.demand("P2 no write is acknowledged under a stale epoch", a.Epoch >= known.height, known.by, k)
 		}
 	}
+}
+
+// checkFailedCondition demands a version that fails it, no older than the writes that its judge must have known.
+func (j *judge) checkFailedCondition(t *tenant, k *call, known tide) {
+	j.demand("P3 a failed condition was false", t.any(k, "", known.before(k.Start).height, func(v *version) bool {
+		by := v.records[k.Write.Ops[0].Key]
+		return !t.mayHold(k.Write, v) || by != nil && by.etag == ""
+	}), k)
 }

@@ -24,6 +24,10 @@ first answers, for the few minutes that we watched.
 failed condition to reflect the other region's writes during a false `confirm_down`. And it wanted an isolated region to serve a tenant
 that had been created in the other.
 
+A later reader held those three changes to the contract. Each was right to be looser, and each had gone too far. An isolated region could
+answer 404 for any tenant; now only for one that it has not shown. During a false word no failed condition was judged at all; now it is, against
+the writes of its own region. And a repeat was timed from its first attempt even if that had been refused; now from the first that can have been applied.
+
 **Two recorders on one cluster.** `homeport record` ran beside the audit four times on separate machines, and says that nothing else may write while
 the cluster comes to rest. One verdict was clean. Once a machine took so long to replace that the audit's load
 was still running, and it gave up waiting. Twice it reported P5 broken, on one of the audit's tenants: in each cluster a write had hung for 15 s at a machine
