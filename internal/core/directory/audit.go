@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/core/directory/directorypb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -20,7 +18,10 @@ const (
 	auditDetailBytes = 1024
 )
 
-func auditKey(number uint64) []byte { return key(keyAudit, binary.BigEndian.AppendUint64(nil, number)) }
+// auditKey puts the newest first.
+func auditKey(number uint64) []byte {
+	return key(keyAudit, binary.BigEndian.AppendUint64(nil, ^number))
+}
 
 // Audit adds an operator's action to the region's trail. It is always logged, since the record is
 // lost if this node does not lead, or stops leading before it is committed.
@@ -52,18 +53,16 @@ func (s *state) listAudit(r *pb.ListAuditRequest) (*pb.ListAuditResponse, error)
 			return nil, pb.Errorf(pb.Code_CODE_INVALID, "the cursor is not one that the audit trail gave")
 		}
 	}
-	it, err := s.group.Store().NewIter(&pebble.IterOptions{LowerBound: auditKey(0), UpperBound: auditKey(before)})
-	if err != nil {
-		return nil, err
-	}
 	page, limit := &pb.ListAuditResponse{}, limits.Page(r.Limit)
-	for it.Last(); it.Valid() && err == nil; it.Prev() {
+	var damage error
+	err := s.group.Store().Scan(auditKey(max(before, 1)-1), auditKey(0), func(key, value []byte) bool {
 		if len(page.Items) == limit {
 			page.Next = strconv.FormatUint(before, 10)
-			break
+			return false
 		}
-		before = binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
-		err = grow(&page.Items).UnmarshalVT(it.Value())
-	}
-	return page, errors.Join(err, it.Close())
+		before = ^binary.BigEndian.Uint64(key[len(key)-8:])
+		damage = grow(&page.Items).UnmarshalVT(value)
+		return damage == nil
+	})
+	return page, errors.Join(err, damage)
 }

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
@@ -61,14 +61,12 @@ type origin struct {
 }
 
 func (o *origin) Load() error {
-	_, closer, err := o.group.Store().Get(append(o.group.ID().Prefix(), 'o'))
-	if o.set = err == nil; o.set {
-		return closer.Close()
-	}
-	return nil
+	value, err := o.group.Store().Get(append(o.group.ID().Prefix(), 'o'))
+	o.set = value != nil
+	return err
 }
 
-func (o *origin) Apply(b *pebble.Batch, entries []replica.Entry) error {
+func (o *origin) Apply(b keyspace.Batch, entries []replica.Entry) error {
 	if o.set || len(entries) == 0 {
 		return nil
 	}
@@ -77,7 +75,8 @@ func (o *origin) Apply(b *pebble.Batch, entries []replica.Entry) error {
 		o.region.formed[id] = map[uint64]bool{}
 	}
 	o.region.formed[id][entries[0].Restart.Nonce] = true
-	return b.Set(append(id.Prefix(), 'o'), nil, nil)
+	b.Set(append(id.Prefix(), 'o'), nil)
+	return nil
 }
 
 func (*origin) Applied()               {}

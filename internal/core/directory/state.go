@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -52,15 +51,13 @@ func (s *state) reset() {
 func (s *state) Load() error {
 	s.reset()
 	prefix := replica.DirectoryGroup.Prefix()
-	it, err := s.group.Store().NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: key(keyAudit, nil)})
-	if err != nil {
-		return err
-	}
-	for it.First(); it.Valid() && err == nil; it.Next() {
-		err = s.load(it.Key()[len(prefix):], it.Value())
-	}
+	var damage error
+	err := s.group.Store().Scan(prefix, key(keyAudit, nil), func(key, value []byte) bool {
+		damage = s.load(key[len(prefix):], value)
+		return damage == nil
+	})
 	s.chart.Version = s.counters.ChartVersion
-	return errors.Join(err, it.Close())
+	return errors.Join(err, damage)
 }
 
 func (s *state) load(key, value []byte) error {
@@ -86,38 +83,37 @@ func grow[T any](list *[]*T) *T {
 	return (*list)[len(*list)-1]
 }
 
-func (s *state) Apply(b *pebble.Batch, entries []replica.Entry) error {
-	w := &writer{batch: b}
+func (s *state) Apply(b keyspace.Batch, entries []replica.Entry) error {
 	for _, e := range entries {
 		if e.Restart != nil {
-			s.restart(w, *e.Restart)
+			s.restart(b, *e.Restart)
 			continue
 		}
 		c := &directorypb.Command{}
 		if err := c.UnmarshalVT(e.Data); err != nil {
 			return fmt.Errorf("directory: command: %w", err)
 		}
-		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(w, c)})
+		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(b, c)})
 	}
-	w.set(key(keyCounters, nil), s.counters)
-	return w.err
+	b.Set(key(keyCounters, nil), codec.Encode(s.counters))
+	return nil
 }
 
-func (s *state) execute(w *writer, c *directorypb.Command) error {
+func (s *state) execute(b keyspace.Batch, c *directorypb.Command) error {
 	if c.Swap != nil {
-		return s.swap(w, c.Swap)
+		return s.swap(b, c.Swap)
 	}
 	if c.Amendment != nil {
-		s.amend(w, c.Amendment)
+		s.amend(b, c.Amendment)
 	}
 	if c.Audit != nil {
-		s.record(w, c.Audit)
+		s.record(b, c.Audit)
 	}
 	return nil
 }
 
 // restart doubts every placement, since the entries that changed them last may have been forgotten.
-func (s *state) restart(w *writer, r replica.Restart) {
+func (s *state) restart(b keyspace.Batch, r replica.Restart) {
 	if r.Whole {
 		s.counters.RestartNonce = r.Nonce
 	}
@@ -127,47 +123,47 @@ func (s *state) restart(w *writer, r replica.Restart) {
 	}
 	// The version stays, so that a node that knows of a later one can still tell.
 	doubt.Version = s.chart.Version
-	s.amend(w, doubt)
+	s.amend(b, doubt)
 }
 
-func (s *state) amend(w *writer, change *chart) {
+func (s *state) amend(b keyspace.Batch, change *chart) {
 	s.chart, s.counters.ChartVersion = amended(s.chart, change), change.Version
 	for _, m := range change.Members {
-		w.set(key(keyMember, []byte(m.Name)), m)
+		b.Set(key(keyMember, []byte(m.Name)), codec.Encode(m))
 	}
 	for _, name := range change.Removed {
-		w.delete(key(keyMember, []byte(name)))
+		b.Delete(key(keyMember, []byte(name)))
 	}
 	for _, g := range change.Groups {
-		w.set(key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), g)
+		b.Set(key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), codec.Encode(g))
 	}
 	for _, c := range change.Credentials {
-		w.set(key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), c)
+		b.Set(key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), codec.Encode(c))
 	}
 }
 
-func (s *state) swap(w *writer, swap *directorypb.Swap) error {
+func (s *state) swap(b keyspace.Batch, swap *directorypb.Swap) error {
 	if s.documents[swap.Name].GetVersion() != swap.Version {
 		return ErrConflict
 	}
 	k := key(keyDocument, []byte(swap.Name))
 	if swap.Value == nil {
 		delete(s.documents, swap.Name)
-		w.delete(k)
+		b.Delete(k)
 		return nil
 	}
 	s.counters.DocumentVersion++
 	s.documents[swap.Name] = &directorypb.Document{Version: s.counters.DocumentVersion, Value: swap.Value}
-	w.set(k, s.documents[swap.Name])
+	b.Set(k, codec.Encode(s.documents[swap.Name]))
 	return nil
 }
 
-func (s *state) record(w *writer, r *pb.AuditRecord) {
+func (s *state) record(b keyspace.Batch, r *pb.AuditRecord) {
 	s.counters.AuditRecords++
 	n := s.counters.AuditRecords
-	w.set(auditKey(n), r)
+	b.Set(auditKey(n), codec.Encode(r))
 	if n > auditRecords {
-		w.delete(auditKey(n - auditRecords))
+		b.Delete(auditKey(n - auditRecords))
 	}
 }
 
@@ -184,22 +180,4 @@ func (s *state) Changed(status replica.Status) { s.service.changed(status) }
 func (s *state) Close() {
 	s.service.state = nil
 	s.service.changed(replica.Status{})
-}
-
-// writer writes to a batch and keeps the first error.
-type writer struct {
-	batch *pebble.Batch
-	err   error
-}
-
-func (w *writer) set(key []byte, value codec.Message) {
-	if w.err == nil {
-		w.err = w.batch.Set(key, codec.Encode(value), nil)
-	}
-}
-
-func (w *writer) delete(key []byte) {
-	if w.err == nil {
-		w.err = w.batch.Delete(key, nil)
-	}
 }

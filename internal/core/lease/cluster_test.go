@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
@@ -346,8 +346,8 @@ func (c *cluster) fail(format string, args ...any) {
 // idleShard fills the one shard that a directory must place. Nothing is proposed to it.
 type idleShard struct{}
 
-func (idleShard) Load() error                                { return nil }
-func (idleShard) Apply(*pebble.Batch, []replica.Entry) error { return nil }
-func (idleShard) Applied()                                   {}
-func (idleShard) Changed(replica.Status)                     {}
-func (idleShard) Close()                                     {}
+func (idleShard) Load() error                                 { return nil }
+func (idleShard) Apply(keyspace.Batch, []replica.Entry) error { return nil }
+func (idleShard) Applied()                                    {}
+func (idleShard) Changed(replica.Status)                      {}
+func (idleShard) Close()                                      {}

@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
@@ -43,6 +39,7 @@ func (h *Host) apply(jobs []*applyJob) {
 	for _, job := range jobs {
 		job.finish()
 	}
+	h.saveLargest()
 }
 
 // run may be off the loop, which waits for it.
@@ -63,20 +60,12 @@ func (j *applyJob) run() {
 		}
 	}
 
-	b := g.Store().NewIndexedBatch()
-	j.err = errors.Join(j.write(b), b.Close())
-}
-
-func (j *applyJob) write(b *pebble.Batch) error {
 	if len(j.entries) > 0 {
-		if err := j.group.state.Apply(b, j.entries); err != nil {
-			return err
+		b := g.keys.Batch()
+		if j.err = g.state.Apply(b, j.entries); j.err == nil {
+			b.Commit()
 		}
 	}
-	if err := b.Set(j.group.id.appliedKey(), codec.Encode(j.applied), nil); err != nil {
-		return err
-	}
-	return b.Commit(pebble.NoSync) // after a crash, the log has it
 }
 
 func (j *applyJob) finish() {
@@ -98,6 +87,7 @@ func (j *applyJob) finish() {
 	g.log.release(g.applied.Index)
 	if len(j.entries) > 0 {
 		g.state.Applied()
+		g.sortKeys()
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 )
@@ -132,15 +131,16 @@ type orders struct {
 	fresh []Entry
 }
 
-func (o *orders) Apply(b *pebble.Batch, entries []Entry) (err error) {
+func (o *orders) Apply(b keyspace.Batch, entries []Entry) error {
 	o.fresh = slices.DeleteFunc(entries, func(e Entry) bool { return e.Restart != nil })
 	for _, e := range o.fresh {
 		o.count++
 		record := binary.BigEndian.AppendUint64(append(o.group.id.Prefix(), 'r'), o.count*0x9e3779b97f4a7c15)
 		outbox := binary.BigEndian.AppendUint64(append(o.group.id.Prefix(), 'o'), o.count)
-		err = errors.Join(err, b.Set(record, e.Data, nil), b.Set(outbox, e.Data, nil))
+		b.Set(record, e.Data)
+		b.Set(outbox, e.Data)
 	}
-	return err
+	return nil
 }
 
 func (o *orders) Applied() {

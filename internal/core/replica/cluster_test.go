@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -13,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 )
@@ -302,14 +301,11 @@ func (l *list) barrier() {
 
 func (l *list) read() (values []string, err error) {
 	id := l.group.ID()
-	it, err := l.group.Store().NewIter(&pebble.IterOptions{LowerBound: id.Prefix(), UpperBound: id.prefixEnd()})
-	if err != nil {
-		return nil, err
-	}
-	for it.First(); it.Valid(); it.Next() {
-		values = append(values, string(it.Value()))
-	}
-	return values, it.Close()
+	err = l.group.Store().Scan(id.Prefix(), id.prefixEnd(), func(_, value []byte) bool {
+		values = append(values, string(value))
+		return true
+	})
+	return values, err
 }
 
 func (l *list) Load() error {
@@ -318,7 +314,7 @@ func (l *list) Load() error {
 	return err
 }
 
-func (l *list) Apply(b *pebble.Batch, entries []Entry) (err error) {
+func (l *list) Apply(b keyspace.Batch, entries []Entry) error {
 	for _, e := range entries {
 		value := string(e.Data)
 		if e.Restart != nil {
@@ -328,10 +324,10 @@ func (l *list) Apply(b *pebble.Batch, entries []Entry) (err error) {
 			value = fmt.Sprintf("branch %x", e.Branch)
 		}
 		key := binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(l.length+len(l.fresh)))
-		err = errors.Join(err, b.Set(key, []byte(value), nil))
+		b.Set(key, []byte(value))
 		l.fresh = append(l.fresh, value)
 	}
-	return err
+	return nil
 }
 
 func (l *list) Applied() {

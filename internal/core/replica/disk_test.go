@@ -83,12 +83,19 @@ func TestDamageIsHealedFromOtherCopies(t *testing.T) {
 func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
-	if err := a.host.store.db.Flush(); err != nil {
+	damaged := a.lists[0]
+	// Pebble caches a table's first and last blocks as it takes it in, so the damage goes between them.
+	keys, b := damaged.group.keys, damaged.group.keys.Batch()
+	for i := range byte(3) {
+		b.Set(GroupID(0).key('t'+i), make([]byte, 8<<10))
+	}
+	b.Commit()
+	damaged.group.seal()
+	if err := keys.Save(); err != nil {
 		t.Fatal(err)
 	}
-	a.file(t, a.files(t, storeFolder, ".sst")[0])[20] ^= 1
-	damaged := a.lists[0]
-	if _, err := damaged.read(); err == nil {
+	a.file(t, slices.Max(a.files(t, storeFolder, ".sst")))[12<<10] ^= 1
+	if _, err := keys.Get(GroupID(0).key('t' + 1)); err == nil {
 		t.Fatal("the damaged file was read")
 	}
 	c.await("a new copy", time.Second, func() bool { return a.lists[0] != nil && a.lists[0] != damaged })

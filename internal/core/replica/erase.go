@@ -55,7 +55,7 @@ func (g *Group) erase(why string) {
 	g.log.erase()
 	h.syncer.request()
 	h.turnSoon()
-	h.offLoop(func() error { return h.store.replace(g.id, nil) }, func(err error) {
+	h.offLoop(func() error { return g.keys.Replace(nil) }, func(err error) {
 		h.must(err, "erasing a copy")
 		h.remove(g)
 		h.Place(g.id, g.placement)

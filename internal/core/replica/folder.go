@@ -23,7 +23,7 @@ const (
 	copiesFolder   = "copies"
 	storeFolder    = "copies/store"
 	logFolder      = "copies/log"
-	incomingFolder = "copies/incoming" // snapshots on their way in
+	incomingFolder = "copies/incoming" // snapshots and checkpoints on their way into the store
 	damagedFolder  = "damaged"         // what copiesFolder held when it could not be opened
 )
 

@@ -3,10 +3,10 @@ package replica
 import (
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
@@ -15,6 +15,7 @@ type Group struct {
 	host      *Host
 	id        GroupID
 	state     StateMachine
+	keys      *keyspace.Space
 	log       *raftLog
 	applied   *replicapb.Applied // replaced, never changed
 	placement []string           // nil until the host is told
@@ -29,6 +30,9 @@ type Group struct {
 	acked  position    // the last acknowledgement given: the leader's term, and an index
 
 	rosterSync uint64 // the sync that records that the roster is committed
+
+	sealed  checkpoint
+	sorting bool
 
 	comparison
 	campaignAt ticks
@@ -54,14 +58,15 @@ func (g *Group) Status() Status { return g.status }
 // AppliedIndex returns the index of the last entry whose effect is in the store.
 func (g *Group) AppliedIndex() uint64 { return g.applied.GetIndex() }
 
-// Store returns the store that all copies share. Safe from any goroutine.
-func (g *Group) Store() *pebble.DB { return g.host.store.db }
+// Store returns the copy's keys. Safe from any goroutine.
+func (g *Group) Store() *keyspace.Space { return g.keys }
 
 // Pressure is the host's. Safe from any goroutine.
 func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
 func (h *Host) openGroup(c storedCopy) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
+	g.keys, g.sealed = h.store.Space(g.id.span()), checkpoint{g.applied.Index, h.now}
 	g.suspect()
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)

@@ -21,7 +21,7 @@ type Config struct {
 	Cluster string
 	// Shards is only kept with the folder, so that a node cannot come back with another count.
 	Shards int
-	// MemoryBytes is for caches and memtables. The log's length is in proportion to it.
+	// MemoryBytes is for caches and unsaved changes. The log's length is in proportion to it.
 	MemoryBytes     int64
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
@@ -41,6 +41,7 @@ type Host struct {
 	syncer     syncer
 	turnaround turnaround
 
+	saving       bool
 	retiring     bool
 	keepLogUntil ticks
 
@@ -186,6 +187,7 @@ func (h *Host) tick() {
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
+		h.saveStale()
 		for _, g := range h.sorted {
 			g.meetPeers()
 		}

@@ -113,8 +113,8 @@ func (l *raftLog) restartAt(base position) {
 	l.saveHead()
 }
 
-// alignWith makes a log that was just opened fit the state. Either may be ahead: the store flushes
-// in its own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
+// alignWith makes a log that was just opened fit the state. Either may be ahead: checkpoints come
+// in their own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
 func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	at := position{applied.Term, applied.Index}
 	l.adoptTerm(max(at.term, l.last().term))

@@ -8,7 +8,7 @@ type Pressure struct {
 	Stalled bool
 	// Strained says that compaction is behind, and background work should yield.
 	Strained bool
-	// Debt is how far flushes and compactions are behind. It is zero while they keep up.
+	// Debt is how far checkpoints and compactions are behind. It is zero while they keep up.
 	Debt int
 	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say.
 	DiskFree, DiskTotal uint64
@@ -18,10 +18,16 @@ type Pressure struct {
 const strainedSublevels = 16
 
 // Pressure is at most about a second old. Safe from any goroutine.
-func (h *Host) Pressure() Pressure { return *h.pressure.Load() }
+func (h *Host) Pressure() Pressure {
+	p := *h.pressure.Load()
+	// Memory fills too fast to be looked at once a second. At twice its share, checkpoints are as far behind as can be.
+	share := unsavedShare(h.config.MemoryBytes)
+	p.Debt += max(0, h.store.Unsaved()-share) * strainedSublevels / share
+	return p
+}
 
 func (h *Host) probeDisk() {
-	p := h.Pressure()
+	p := *h.pressure.Load()
 	p.Stalled = h.syncer.stalled()
 	h.pressure.Store(new(p))
 	if h.probing {
@@ -30,10 +36,10 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	wasFull := p.DiskFull
 	h.offLoop(func() error {
-		metrics := h.store.db.Metrics()
+		metrics := h.store.Metrics()
 		sublevels := int(metrics.Levels[0].Sublevels)
 		p.Strained = sublevels >= strainedSublevels
-		p.Debt = max(0, sublevels-strainedSublevels/4) + strainedSublevels*max(0, int(metrics.MemTable.Count)-2)
+		p.Debt = max(0, sublevels-strainedSublevels/4)
 		f := h.folder
 		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil {
 			p.DiskFree, p.DiskTotal = usage.AvailBytes, usage.TotalBytes

@@ -15,7 +15,7 @@ const (
 func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/32, 1<<10), 32<<20)) }
 
 // retireSegments truncates all logs at once, by giving up the oldest segments. What a follower still
-// needs from them it gets as a snapshot. An entry may go once it is applied and the store has flushed
+// needs from them it gets as a snapshot. An entry may go once it is applied and a checkpoint has saved
 // that; one that is not applied yet is carried forward, so that a stuck group holds no segment back.
 func (h *Host) retireSegments() {
 	if len(h.sending) > 0 {
@@ -34,11 +34,13 @@ func (h *Host) retireSegments() {
 		if !g.erasing {
 			g.log.carryForward(through, g.applied.Index)
 		}
+		if g.log.lastIn(through) > g.sealed.index {
+			g.seal()
+		}
 	}
 	h.logs.fresh = 0
 
-	h.offLoop(h.store.db.Flush, func(err error) {
-		h.must(err, "flushing the store")
+	h.awaitSaved(h.sorted, func() {
 		h.retiring = false
 		for _, g := range h.sorted {
 			if !g.erasing {
@@ -85,16 +87,23 @@ func (l *raftLog) carryForward(through uint32, applied uint64) {
 	}
 }
 
-// truncateThrough drops the entries up to the last that lies in a segment that is to go. It writes
-// the head in any case, since the latest may lie there too.
-func (l *raftLog) truncateThrough(through uint32) {
+// lastIn returns the index of the last entry that lies in a segment that is to go, or the base.
+func (l *raftLog) lastIn(through uint32) uint64 {
 	for i, s := range slices.Backward(l.slots) {
 		if s.at.segment <= through {
-			l.head.BaseIndex, l.head.BaseTerm = l.head.BaseIndex+uint64(i)+1, s.term
-			l.slots = slices.Clone(l.slots[i+1:])
-			l.recent = l.recent[max(0, len(l.recent)-len(l.slots)):]
-			break
+			return l.head.BaseIndex + uint64(i) + 1
 		}
+	}
+	return l.head.BaseIndex
+}
+
+// truncateThrough drops the entries up to that one. It writes the head in any case, since the latest
+// may lie there too.
+func (l *raftLog) truncateThrough(through uint32) {
+	if last := l.lastIn(through); last > l.head.BaseIndex {
+		kept := slices.Clone(l.slots[last-l.head.BaseIndex:])
+		l.head.BaseIndex, l.head.BaseTerm, l.slots = last, l.slot(last).term, kept
+		l.recent = l.recent[max(0, len(l.recent)-len(l.slots)):]
 	}
 	l.saveHead()
 }

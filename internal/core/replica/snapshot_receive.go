@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -17,7 +18,7 @@ type incoming struct {
 	id       uint64
 	from     *peer
 	offer    *replicapb.Offer
-	tables   *tables
+	tables   *keyspace.Tables
 	chunks   uint64
 	deadline ticks
 	writing  bool // off the loop
@@ -83,7 +84,7 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 		} else {
 			h.receiving++
 			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
-			g.incoming.tables = h.newTables(g.id, offer.Applied)
+			g.incoming.tables = h.store.NewTables()
 			g.wake()
 		}
 	}
@@ -99,7 +100,7 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 	}
 	in.chunks++
 	in.writing, in.deadline = true, h.now+transferTimeout
-	h.offLoop(func() error { return in.tables.add(chunk) }, func(err error) {
+	h.offLoop(func() error { return in.write(g.id, chunk) }, func(err error) {
 		in.writing = false
 		switch {
 		case g.incoming != in:
@@ -128,16 +129,17 @@ func (g *Group) install(in *incoming) {
 		return
 	}
 	g.stopRaft()
+	g.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
 	g.installing, g.incoming = true, nil
 	g.publish()
-	h.offLoop(in.tables.ingest, func(err error) {
+	h.offLoop(func() error { return g.keys.Replace(in.tables) }, func(err error) {
 		h.receiving--
 		g.installing = false
 		if !g.survives(err, "installing a snapshot") {
 			h.discard(in.tables)
 			return
 		}
-		g.applied = in.offer.Applied
+		g.applied, g.sealed = in.offer.Applied, checkpoint{in.offer.Applied.Index, h.now}
 		at := position{g.applied.Term, g.applied.Index}
 		g.log.adoptTerm(in.offer.Term)
 		g.log.restartAt(at)
@@ -172,8 +174,8 @@ func (g *Group) abortIncoming() {
 	}
 }
 
-func (h *Host) discard(t *tables) {
-	h.offLoop(t.remove, func(err error) {
+func (h *Host) discard(t *keyspace.Tables) {
+	h.offLoop(t.Remove, func(err error) {
 		if err != nil {
 			h.m.Log().Warn("could not remove an unfinished snapshot; the next start will", "error", err)
 		}

@@ -1,16 +1,15 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/snappy"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -27,7 +26,7 @@ type outgoing struct {
 	id       uint64
 	to       *peer
 	seed     bool
-	view     *pebble.Snapshot
+	view     *keyspace.Snapshot
 	next     []byte // the key that the next chunk starts at; nil after the last
 	chunks   uint64
 	sentAt   machine.Instant
@@ -71,7 +70,7 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 }
 
 func (g *Group) offer(o *outgoing) {
-	o.view = g.Store().NewSnapshot()
+	o.view = g.keys.Snapshot()
 	offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
 	o.sentAt = g.host.m.Now()
 	o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
@@ -137,24 +136,17 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 }
 
 // readChunk returns about size bytes of pairs from a key on, and the key after them, if any.
-func readChunk(view *pebble.Snapshot, from, end []byte, size int) (compressed, next []byte, err error) {
-	it, err := view.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
-	if err != nil {
-		return nil, nil, err
-	}
+func readChunk(view *keyspace.Snapshot, from, end []byte, size int) (compressed, next []byte, err error) {
 	pairs := make([]byte, 0, size+size/8)
-	for it.First(); it.Valid(); it.Next() {
+	err = view.Scan(from, end, func(key, value []byte) bool {
 		if len(pairs) >= size {
-			next = append(next, it.Key()...)
-			break
+			next = slices.Clone(key)
+			return false
 		}
-		value, err := it.ValueAndErr()
-		if err != nil {
-			return nil, nil, errors.Join(err, it.Close())
-		}
-		pairs = appendBytesField(appendBytesField(pairs, it.Key()), value)
-	}
-	return snappy.Encode(nil, pairs), next, it.Close()
+		pairs = appendBytesField(appendBytesField(pairs, key), value)
+		return true
+	})
+	return snappy.Encode(nil, pairs), next, err
 }
 
 func (g *Group) abortOutgoing(f *follower) {
@@ -177,6 +169,6 @@ func (g *Group) endOutgoing() {
 func (h *Host) endTransfer(o *outgoing) {
 	h.sending = slices.DeleteFunc(h.sending, func(other *outgoing) bool { return other == o })
 	if o.view != nil {
-		_ = o.view.Close() // fails only if it is closed twice
+		o.view.Close()
 	}
 }

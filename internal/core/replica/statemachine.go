@@ -2,13 +2,15 @@ package replica
 
 import (
 	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/core/keyspace"
 )
 
 // GroupID names a Raft group within a region. A shard's group has the shard's number.
 type GroupID uint32
 
 // Prefix returns the bytes that start every key of the group's state machine. A snapshot of the
-// group is exactly the keys with this prefix.
+// group is exactly the keys with this prefix. Keys that differ in the next byte are saved apart.
 func (id GroupID) Prefix() []byte {
 	return id.key('s')
 }
@@ -33,9 +35,9 @@ type StateMachine interface {
 	// The copy is not Ready from before its keys are touched until after Load. After a crash the
 	// state may be an older one; the entries since are applied again before the copy is Ready.
 	Load() error
-	// Apply executes committed entries into an indexed batch, the same way on every copy. The loop
+	// Apply executes committed entries into a batch, the same way on every copy. The loop
 	// waits meanwhile, but other groups may be applying in parallel: touch nothing shared.
-	Apply(b *pebble.Batch, entries []Entry) error
+	Apply(b keyspace.Batch, entries []Entry) error
 	// Applied runs on the loop once that batch is visible in the store.
 	Applied()
 	// Changed runs on the loop when the copy's status changes.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,24 +10,25 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// store is the Pebble database that holds every copy's state.
+// store is the Pebble database that holds every copy's state. It is only ever given whole tables.
 type store struct {
-	db      *pebble.DB
-	options *pebble.Options
+	*keyspace.Store
+	db *pebble.DB
 
 	mu      sync.Mutex
 	damaged []pebble.DataCorruptionInfo // found on any goroutine, dealt with on the loop
 }
 
 func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) {
-	s := &store{options: storeOptions(memoryBytes)}
-	s.options.FS = f.fs
-	s.options.Logger = pebbleLogger{m}
-	s.options.EventListener = &pebble.EventListener{
+	s, options := &store{}, storeOptions(memoryBytes)
+	options.FS = f.fs
+	options.Logger = pebbleLogger{m}
+	options.EventListener = &pebble.EventListener{
 		DataCorruption: s.noteDamage,
 		BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {
@@ -36,37 +36,32 @@ func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) 
 			}
 		},
 	}
-	s.options.EnsureDefaults()
+	options.EnsureDefaults()
 	var err error
-	s.db, err = pebble.Open(f.path(storeFolder), s.options)
+	s.db, err = pebble.Open(f.path(storeFolder), options)
 	// Pebble does not mark every kind of damage as such: a file may be missing, or fail to parse. What
 	// is certainly not damage is a refusal by the operating system.
 	if errno, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errno == syscall.ENOENT) {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
+	s.Store = keyspace.NewStore(s.db, options, f.path(incomingFolder), m.Self().Life)
 	return s, err
 }
 
 func storeOptions(memoryBytes int64) *pebble.Options {
-	// Memtables start small and grow to this. With little memory the log is short, and has the store
-	// flush long before one fills: so in the simulator no flush happens behind the loop's back.
-	memtable := min(max(memoryBytes/16, 16<<20), 64<<20)
 	o := &pebble.Options{
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   max(memoryBytes, 1<<20), // memtables are counted in it
-		DisableWAL:                  true,
-		MemTableSize:                uint64(memtable),
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		FormatMajorVersion:    pebble.FormatValueSeparation,
+		CacheSize:             max(memoryBytes-2*int64(unsavedShare(memoryBytes)), 1<<20),
+		DisableWAL:            true,
+		L0CompactionThreshold: 4,
 		// A write stall stops every group on the node. Pressure holds writers back long before.
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              4 * memtable,
+		LBaseMaxBytes:              max(4*int64(unsavedShare(memoryBytes)), 64<<20),
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
-	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // or it would not be durable
-	o.Experimental.ReadSamplingMultiplier = -1                            // reads never cause compactions
+	o.Experimental.ReadSamplingMultiplier = -1 // reads never cause compactions
 	for i := range o.Levels {
 		o.Levels[i].BlockSize = 4 << 10
 		o.Levels[i].IndexBlockSize = 124 << 10
@@ -114,19 +109,6 @@ func (s *store) takeDamage() []pebble.DataCorruptionInfo {
 	damaged := s.damaged
 	s.damaged = nil
 	return damaged
-}
-
-// replace swaps a copy's keys, which nothing may be writing, for the tables' or for none, atomically
-// and durably. It flushes first: a swap that had to wait for a flush would hold up every write.
-func (s *store) replace(id GroupID, tables []string) error {
-	if err := s.db.Flush(); err != nil {
-		return err
-	}
-	if len(tables) == 0 {
-		return s.db.Excise(context.Background(), id.span())
-	}
-	_, err := s.db.IngestAndExcise(context.Background(), tables, nil, nil, id.span())
-	return err
 }
 
 type pebbleLogger struct{ m machine.Machine }

@@ -3,9 +3,8 @@ package shard
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -16,7 +15,7 @@ import (
 type change struct {
 	source
 	shard   *Shard
-	staging *staging
+	batch   keyspace.Batch
 	state   *shardpb.State
 	account *ownership.Account
 	tenants *tenants
@@ -41,9 +40,8 @@ type result struct {
 	Result
 }
 
-func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
-	staging := stage(b)
-	c := &change{source: *s.source(staging), shard: s, staging: staging, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
+	c := &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
 	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
 		switch {
@@ -58,7 +56,6 @@ func (s *Shard) Apply(b *pebble.Batch, entries []replica.Entry) error {
 		c.announceRestart()
 	}
 	c.finish()
-	c.check(staging.close())
 	c.uncache()
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
@@ -167,9 +164,9 @@ func (c *change) edit(name string) *row {
 	return t.draft
 }
 
-func (c *change) set(key, value []byte)         { c.staging.add(key, value, false) }
-func (c *change) delete(key []byte)             { c.staging.add(key, nil, true) }
-func (c *change) deleteRange(start, end []byte) { c.check(c.staging.deleteRange(start, end)) }
+func (c *change) set(key, value []byte)         { c.batch.Set(key, value) }
+func (c *change) delete(key []byte)             { c.batch.Delete(key) }
+func (c *change) deleteRange(start, end []byte) { c.batch.DeleteRange(start, end) }
 
 // Unwritable returns why a shard takes no writes, or nil if it does.
 func Unwritable(a *ownership.Account) *pb.Error {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -33,7 +34,7 @@ const (
 
 // BenchmarkCutAndDrain takes one node's store through the peak, a 20-minute cut and its drain, with
 // no network, in simulated time, and on the real disk. For each phase it logs what an event cost,
-// with flushes and compactions, and the most disk that was used. Run it with -benchtime 1x -v.
+// with checkpoints and compactions, and the most disk that was used. Run it with -benchtime 1x -v.
 func BenchmarkCutAndDrain(b *testing.B) {
 	for b.Loop() {
 		n := startNode(b)
@@ -55,6 +56,7 @@ type node struct {
 	world   *sim.World
 	random  *rand.Rand
 	noise   []byte
+	store   *keyspace.Store
 	shards  []*Shard
 	batches []*shardpb.Batch // for each shard, the next
 	tenants [2][]*merchant   // East's and West's
@@ -88,6 +90,7 @@ func startNode(b *testing.B) *node {
 		FS: smallDisk{vfs.Default}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
+			n.store = g.Store().Store()
 			n.shards = append(n.shards, New(m, g, unobserved{}, cache))
 			return n.shards[len(n.shards)-1]
 		},
@@ -195,7 +198,7 @@ func (n *node) tick(delivered func(int, *Shard) uint64) {
 		n.propose(i, s.Tick(&shardpb.Tick{Term: s.Account().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
 	}
 	n.step()
-	for m := n.shards[0].group.Store().Metrics(); m.Compact.NumInProgress+m.Flush.NumInProgress > 0; m = n.shards[0].group.Store().Metrics() {
+	for m := n.store.Metrics(); m.Compact.NumInProgress > 0; m = n.store.Metrics() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -231,14 +234,14 @@ func (n *node) phase(name string, length time.Duration, multiple int, delivered 
 		(cpuAfter-cpu-making).Seconds()*1e6/events, float64(writtenAfter-written)/events, most/1e6, n.diskUsed()/1e6)
 }
 
-// costs returns the process's CPU time, and what flushes and compactions have written.
+// costs returns the process's CPU time, and what checkpoints and compactions have written.
 func (n *node) costs() (cpu time.Duration, written uint64) {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		n.b.Fatal(err)
 	}
-	for _, l := range n.shards[0].group.Store().Metrics().Levels {
-		written += l.TableBytesFlushed + l.TableBytesCompacted + l.BlobBytesFlushed + l.BlobBytesCompacted
+	for _, l := range n.store.Metrics().Levels {
+		written += l.TableBytesIngested + l.TableBytesCompacted
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), written
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -68,11 +67,10 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 
 func (r *reading) scanTenants() map[string]*tenantDigest {
 	tenants := map[string]*tenantDigest{}
-	r.iterate(r.keys, past(r.keys), func(it *pebble.Iterator) { // one iterator, so one moment
+	r.atOneMoment(func() {
 		visit := func(in table, add func(t *tenantDigest, key, value []byte)) {
 			start, end := r.table(in)
-			it.SetBounds(start, end)
-			r.walkFrom(it, start, func(key, value []byte) bool {
+			r.scan(start, end, func(key, value []byte) bool {
 				name, _, _ := bytes.Cut(r.rest(key), []byte{0})
 				if tenants[string(name)] == nil {
 					tenants[string(name)] = &tenantDigest{row: absent}

@@ -18,7 +18,8 @@ const (
 	tableDictionaries table = 'd' // ID: dictionary
 	tableHistory      table = 'h' // tenant: its latest epochs
 	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
-	tableLog          table = 'l' // origin, offset: a run of Entry
+	tableEastLog      table = 'l' // offset: a run of Entry
+	tableWestLog      table = 'm' // likewise
 	tableRecords      table = 'r' // tenant, 0, key: record
 	tableState        table = 's' // State
 	tableTenants      table = 't' // tenant: row
@@ -42,7 +43,7 @@ func (k keys) record(tenant, key string) []byte {
 	return append(append(b, 0), key...)
 }
 
-func (k keys) log(origin pb.Region) series { return append(k.start(tableLog, 1), byte(origin)) }
+func (k keys) log(origin pb.Region) series { return k.start(tableEastLog+table(origin-pb.East), 0) }
 func (k keys) undos() series               { return k.start(tableUndo, 0) }
 
 func (k keys) dictionaryKey(id packing.ID) []byte {
@@ -70,9 +71,6 @@ func hashKey(tenant, key string) keyHash {
 
 // past returns a key after every key that is the given one followed by text.
 func past(prefix []byte) []byte { return append(prefix[:len(prefix):len(prefix)], 0xff) }
-
-// justPast returns the very next key.
-func justPast(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
 // record is a stored document, with the write that put it.
 type record struct {

@@ -1,10 +1,6 @@
 package shard
 
 import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -191,10 +187,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	stored := r.storedRecord(key, t, shown)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
-		r.iterate(key, justPast(key), func(it *pebble.Iterator) {
-			stored = r.seenBy(it, key)
-			shown = parseRow(r.seenBy(it, r.named(tableTenants, q.Tenant)))
-		})
+		r.atOneMoment(func() { stored, shown = r.get(key), r.storedRow(q.Tenant) })
 	}
 	// A record that is older than the row has not changed since, so it is right for the row's
 	// prefix. One that is newer is right for its own.
@@ -220,38 +213,43 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 	if e != nil {
 		return e.Response()
 	}
-	list, p := &pb.ListResponse{}, newPage(q.Limit)
-	prefix, skip := r.record(q.Tenant, q.Prefix), len(r.record(q.Tenant, ""))
-	r.iterate(prefix, past(prefix), func(it *pebble.Iterator) {
-		if t.ahead.Load() != shown {
-			// The tenant was written as the iterator opened. Only the iterator knows which row it sees.
-			shown = parseRow(r.seenBy(it, r.named(tableTenants, q.Tenant)))
-			it.SetBounds(prefix, past(prefix))
-		}
-		r.walkFrom(it, r.record(q.Tenant, q.Cursor), func(key, value []byte) bool {
-			rec := parseRecord(value)
-			if !p.take(packing.Size(rec.packed)) {
-				list.Next = string(key[skip:])
-				return false
-			}
-			list.Items = append(list.Items, &pb.Record{
-				Key: string(key[skip:]), Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
-			})
-			return true
-		})
-	})
+	list := r.pageOfRecords(q)
+	if t.ahead.Load() != shown {
+		// The tenant was written meanwhile, and the page may be of either row.
+		r.atOneMoment(func() { list, shown = r.pageOfRecords(q), r.storedRow(q.Tenant) })
+	}
 	list.Epoch, list.Seq, list.Token = shown.epoch, shown.seq, r.token(q.Tenant, shown)
 	return &pb.Response{Body: &pb.Response_List{List: list}}
 }
 
-// seenBy returns a key's value at the iterator's moment. It changes the iterator's bounds.
-func (r *reading) seenBy(it *pebble.Iterator, key []byte) (seen []byte) {
-	it.SetBounds(key, justPast(key))
-	r.walkFrom(it, key, func(_, value []byte) bool {
-		seen = bytes.Clone(value)
-		return false
+func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
+	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
+	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
+		rec := parseRecord(value)
+		if !p.take(packing.Size(rec.packed)) {
+			list.Next = string(key[skip:])
+			return false
+		}
+		list.Items = append(list.Items, &pb.Record{
+			Key: string(key[skip:]), Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
+		})
+		return true
 	})
-	return seen
+	return list
+}
+
+// atOneMoment has a read see the store stand still.
+func (r *reading) atOneMoment(read func()) {
+	store := r.shard.group.Store()
+	snapshot := store.Snapshot()
+	defer snapshot.Close()
+	r.from = snapshot
+	read()
+	r.from = store
+}
+
+func (r *reading) storedRow(tenant string) *row {
+	return parseRow(r.get(r.named(tableTenants, tenant)))
 }
 
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {

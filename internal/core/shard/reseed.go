@@ -5,9 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -98,7 +97,7 @@ type Snapshot struct {
 	shard *Shard
 
 	mu    sync.Mutex
-	store *pebble.Snapshot // nil once closed
+	store *keyspace.Snapshot // nil once closed
 	state *shardpb.State
 	piece uint64
 	next  []byte
@@ -106,7 +105,7 @@ type Snapshot struct {
 
 // Snapshot takes one. It must be closed before the shard is.
 func (s *Shard) Snapshot() *Snapshot {
-	return &Snapshot{ID: s.m.Random() | 1, shard: s, store: s.group.Store().NewSnapshot(), state: s.state.CloneVT(), next: s.keys}
+	return &Snapshot{ID: s.m.Random() | 1, shard: s, store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: s.keys}
 }
 
 // Next returns the next piece, or false if it cannot be read. It blocks, and is safe from any goroutine.
@@ -139,7 +138,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 func (n *Snapshot) Close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_ = n.store.Close() // it cannot fail
+	n.store.Close()
 	n.store = nil
 }
 

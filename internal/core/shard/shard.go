@@ -8,9 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -138,14 +137,14 @@ func (s *Shard) Load() error {
 	if !src.load(s.keys.start(tableState, 0), s.state) {
 		s.state.Account = ownership.NewAccount(s.region)
 	}
+	// The pieces of a snapshot bring entries before they bring the state that describes them.
 	for _, origin := range []pb.Region{pb.East, pb.West} {
-		log := s.Account().Log(origin)
-		src.iterate(s.keys.log(origin).key(log.End), s.keys.log(origin).key(math.MaxUint64), func(it *pebble.Iterator) {
-			// The pieces of a snapshot bring entries before they bring the state that describes them.
-			if it.Last() && s.state.NextPiece == 0 {
-				log.End = offsetOf(it.Key())
-			}
-		})
+		if log := s.Account().Log(origin); s.state.NextPiece == 0 {
+			src.scan(s.keys.log(origin).key(log.End), s.keys.log(origin).key(math.MaxUint64), func(key, _ []byte) bool {
+				log.End = offsetOf(key)
+				return true
+			})
+		}
 	}
 	s.tenants.reload(src, s.ID, s.region)
 	s.sieve, s.filed = s.sift(tableReceipts, (*sieve).addKey), s.sift(tableNamesakes, siftNamesakes)
@@ -156,7 +155,7 @@ func (s *Shard) Load() error {
 	return nil
 }
 
-func (s *Shard) source(from reader) *source {
+func (s *Shard) source(from keyspace.Reader) *source {
 	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
 }
 

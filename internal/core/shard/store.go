@@ -1,26 +1,18 @@
 package shard
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/keyspace"
 )
 
 // source reads a shard's keys from the store, a snapshot or a batch. It keeps the first error, so
 // that a caller can do its work and check once, before anything comes of it.
 type source struct {
 	keys
-	from         reader
+	from         keyspace.Reader
 	dictionaries *sync.Map // the shard's, by ID, as they are needed
 	err          error
-}
-
-type reader interface {
-	Get(key []byte) ([]byte, io.Closer, error)
-	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
 }
 
 func (s *source) check(err error) {
@@ -29,17 +21,10 @@ func (s *source) check(err error) {
 	}
 }
 
-// get returns a copy of a key's value, or nil.
+// get returns a key's value, which must not be changed, or nil.
 func (s *source) get(key []byte) []byte {
-	value, closer, err := s.from.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			s.check(err)
-		}
-		return nil
-	}
-	value = bytes.Clone(value)
-	s.check(closer.Close())
+	value, err := s.from.Get(key)
+	s.check(err)
 	return value
 }
 
@@ -52,26 +37,5 @@ func (s *source) load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }
 
 // scan visits the keys from start up to end until visit returns false. It must copy what it keeps.
 func (s *source) scan(start, end []byte, visit func(key, value []byte) bool) {
-	s.iterate(start, end, func(it *pebble.Iterator) { s.walkFrom(it, start, visit) })
-}
-
-func (s *source) iterate(start, end []byte, use func(*pebble.Iterator)) {
-	if bytes.Compare(start, end) >= 0 {
-		return
-	}
-	it, err := s.from.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if s.check(err); err == nil {
-		use(it)
-		s.check(it.Close())
-	}
-}
-
-func (s *source) walkFrom(it *pebble.Iterator, start []byte, visit func(key, value []byte) bool) {
-	for ok := it.SeekGE(start); ok; ok = it.Next() {
-		value, err := it.ValueAndErr()
-		if s.check(err); err != nil || !visit(it.Key(), value) {
-			return
-		}
-	}
-	s.check(it.Error())
+	s.check(s.from.Scan(start, end, visit))
 }

@@ -1,4 +1,4 @@
-// Package pace makes the store's flushes and compactions yield to clients.
+// Package pace makes the store's checkpoints and compactions yield to clients.
 //
 // Go has no priorities. A compaction takes a core for as long as it runs, and on a small machine
 // that is all the difference between a quiet second and a slow one, though the work may average a
@@ -40,10 +40,10 @@ func (fs *FS) share() float64 {
 	return least + (1-least)*float64(min(fs.debt(), debtToHurry))/debtToHurry
 }
 
-// Create implements vfs.FS.
+// Create implements vfs.FS. A table of no category is a snapshot's, which has its own pace.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") || !strings.HasPrefix(string(category), "pebble-") {
+	if err != nil || !strings.HasSuffix(name, ".sst") || category == vfs.WriteCategoryUnspecified {
 		return file, err
 	}
 	return &table{File: file, fs: fs, rested: time.Now()}, nil

@@ -1,0 +1,242 @@
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openSpace(t testing.TB, fs vfs.FS) *Space {
+	options := &pebble.Options{FS: fs, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: silent{pebble.DefaultLogger}}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	db, err := pebble.Open("store", options)
+	must(t, err)
+	t.Cleanup(func() { must(t, db.Close()) })
+	must(t, fs.MkdirAll("incoming", 0o700))
+	return NewStore(db, options, "incoming", 1).Space(everything)
+}
+
+type silent struct{ pebble.Logger }
+
+func (silent) Infof(string, ...any) {}
+
+// model is what a reader should see.
+type model map[string]string
+
+func (m model) check(t *testing.T, who string, r Reader, start, end []byte) {
+	t.Helper()
+	value, err := r.Get(start)
+	if want, has := m[string(start)]; err != nil || has != (value != nil) || want != string(value) {
+		t.Fatalf("%s got %q as %.20q (%v), want %.20q (%v)", who, start, value, err, want, has)
+	}
+	want := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool { return key < string(start) || key >= string(end) })
+	var got []string
+	must(t, r.Scan(start, end, func(key, value []byte) bool {
+		got = append(got, string(key))
+		return m[string(key)] == string(value)
+	}))
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s scanned %q to %q as %q, want %q", who, start, end, got, want)
+	}
+}
+
+// trial does random things to a space and to models of it.
+type trial struct {
+	*testing.T
+	*rand.Rand
+	fs       *vfs.MemFS
+	space    *Space
+	snapshot *Snapshot
+
+	written, committed, sealed, saved, snapped model
+}
+
+func (r *trial) key() []byte { return fmt.Appendf(nil, "key%c%d", 'a'+r.IntN(3), r.IntN(30)) }
+
+// value is now and then empty, larger than a chunk, or large enough to have the layer saved by sections.
+func (r *trial) value() string {
+	size := []int{0, 1, 1, 1, 1, 1, 5, 50, 500, 20_000}[r.IntN(10)]
+	if r.IntN(300) == 0 {
+		size = largeLayerBytes / 8
+	}
+	return strings.Repeat(fmt.Sprintf("%08x", r.Uint32()), size)
+}
+
+func (r *trial) write() {
+	b := r.space.Batch()
+	for range r.IntN(8) {
+		switch key, end := r.key(), r.key(); r.IntN(12) {
+		case 0:
+			b.DeleteRange(key, end)
+			maps.DeleteFunc(r.written, func(k, _ string) bool { return k >= string(key) && k < string(end) })
+		case 1, 2:
+			b.Delete(key)
+			delete(r.written, string(key))
+		default:
+			r.written[string(key)] = r.value()
+			b.Set(key, []byte(r.written[string(key)]))
+		}
+	}
+	r.written.check(r.T, "the batch", b, r.key(), r.key())
+	r.committed.check(r.T, "a reader during a batch", r.space, r.key(), r.key())
+	b.Commit()
+	r.committed = maps.Clone(r.written)
+}
+
+func (r *trial) replace() {
+	var with *Tables
+	if r.written = (model{}); r.IntN(2) == 0 {
+		key, value := r.key(), r.value()
+		with, r.written[string(key)] = r.space.store.NewTables(), value
+		with.Set(key, []byte(value))
+		must(r, with.Finish())
+	}
+	must(r, r.space.Replace(with))
+	r.committed, r.sealed, r.saved = maps.Clone(r.written), maps.Clone(r.written), maps.Clone(r.written)
+	r.snap() // an older one would lose what Pebble had
+}
+
+func (r *trial) snap() {
+	r.snapshot.Close()
+	r.snapshot, r.snapped = r.space.Snapshot(), r.committed
+}
+
+func (r *trial) step() {
+	switch n := r.IntN(100); {
+	case n < 8:
+		r.space.Sort()
+	case n < 16:
+		r.space.Seal()
+		r.sealed = r.committed
+	case n < 22:
+		must(r, r.space.Save())
+		r.saved = r.sealed
+	case n < 26:
+		r.snap()
+	case n < 27:
+		r.replace()
+	case n < 28:
+		r.saved.check(r.T, "a reader after a crash", openSpace(r, r.fs.CrashClone(vfs.CrashCloneCfg{})), everything.Start, everything.End)
+	default:
+		r.write()
+	}
+	r.committed.check(r.T, "a reader", r.space, r.key(), r.key())
+	r.snapped.check(r.T, "a snapshot", r.snapshot, r.key(), r.key())
+}
+
+func TestASpaceIsAnOrderedMap(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), written: model{}}
+			r.space = openSpace(t, r.fs)
+			r.snapshot = r.space.Snapshot()
+			defer func() { r.snapshot.Close() }()
+			for range 500 {
+				r.step()
+			}
+			r.space.Seal()
+			must(t, r.space.Save())
+			if left := r.space.store.Unsaved(); left != 0 {
+				t.Fatalf("%d bytes count as unsaved after all was saved", left)
+			}
+		})
+	}
+}
+
+func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
+	l, places := newLayer(1), map[uint32]string{}
+	for i := 0; ; i++ {
+		key := fmt.Append(nil, i)
+		_, place := l.find(key)
+		if other, taken := places[place]; taken {
+			l.set([]byte(other), []byte("first"))
+			l.set(key, []byte("second"))
+			first, _ := l.get([]byte(other), &l.written)
+			second, _ := l.get(key, &l.written)
+			if string(first) != "first" || string(second) != "second" {
+				t.Fatalf("they hold %q and %q", first, second)
+			}
+			return
+		}
+		places[place] = string(key)
+	}
+}
+
+// Each batch moves a log of eight entries on by one, and sets "n" to the newest. So a scan can tell a mixture of moments.
+func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
+	s := openSpace(t, vfs.NewMem())
+	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("log"), n) }
+	var reached atomic.Uint64
+	read := func() {
+		least, seen := reached.Load(), [][]byte{}
+		err := s.Scan(everything.Start, everything.End, func(_, value []byte) bool {
+			seen = append(seen, bytes.Clone(value))
+			return true
+		})
+		if least > 8 && (err != nil || len(seen) != 9 || !bytes.Equal(seen[7], seen[8]) || bytes.Compare(seen[8], entry(least)) < 0) {
+			t.Errorf("after batch %d a scan saw %q (%v)", least, seen, err)
+		}
+	}
+	const batches = 5000
+	var others sync.WaitGroup
+	for _, work := range []func(){read, read, read, s.Sort, func() { _ = s.Save() }} {
+		others.Go(func() {
+			for reached.Load() < batches && !t.Failed() {
+				work()
+			}
+		})
+	}
+	for n := uint64(1); n <= batches; n++ {
+		b := s.Batch()
+		b.Set(entry(n+8), entry(n))
+		b.DeleteRange(entry(0), entry(n+1))
+		b.Set([]byte("n"), entry(n))
+		b.Commit()
+		reached.Store(n)
+		if read(); n%20 == 0 {
+			s.Seal()
+		}
+	}
+	others.Wait()
+}
+
+func TestWhatIsAddedToALogIsNeverCompacted(t *testing.T) {
+	s := openSpace(t, vfs.NewMem())
+	const rounds, entries = 3, 300
+	entry := func(n int) []byte { return binary.BigEndian.AppendUint32([]byte("log:"), uint32(n)) }
+	for round := range rounds {
+		b := s.Batch()
+		b.Set([]byte("head"), entry(round))
+		b.DeleteRange(entry(0), entry(round))
+		for i := range entries {
+			b.Set(entry(round*entries+i), make([]byte, 4<<10))
+		}
+		b.Set([]byte("tail"), entry(round))
+		b.Commit()
+		s.Seal()
+		must(t, s.Save())
+	}
+	if last := s.store.Metrics().Levels[6]; last.TableBytesIngested < rounds*entries<<12 {
+		t.Fatalf("only %d bytes went straight to the last level", last.TableBytesIngested)
+	}
+}

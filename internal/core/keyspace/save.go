@@ -1,0 +1,136 @@
+package keyspace
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+)
+
+// A section is the keys that start with the same few bytes. A large layer is saved as a table for
+// each, with its range deletions in tables of their own. Pebble puts an ingested table as deep as it
+// overlaps nothing, so what is added to the end of a log goes to the last level at once, and is never
+// compacted.
+const (
+	sectionBytes    = 4
+	largeLayerBytes = 1 << 20
+)
+
+// Unsealed returns about how many bytes of memory the changes since the last Seal take.
+func (s *Space) Unsealed() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.open().committed.size
+}
+
+// Seal makes a checkpoint of what is committed, for Save. It is the writer's to call, between batches.
+func (s *Space) Seal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.layers = append(s.layers, newLayer(s.store.seed))
+}
+
+// Save returns once all that was sealed before the call is durable. It blocks.
+func (s *Space) Save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	sealed := slices.Clone(s.layers[:len(s.layers)-1])
+	s.mu.Unlock()
+
+	for _, l := range sealed {
+		s.mu.Lock()
+		order := l.order
+		s.mu.Unlock()
+		t := s.store.newTables(pacedWrites)
+		if err := l.writeTo(t, order.all()); err != nil {
+			return errors.Join(err, t.Remove())
+		}
+		if err := s.store.db.Ingest(context.Background(), t.paths); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.dropOldest()
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+func (s *Space) dropOldest() {
+	s.store.unsaved.Add(-int64(s.layers[0].committed.size))
+	s.layers = slices.Delete(s.layers, 0, 1)
+}
+
+// writeTo writes a sealed layer. An ingested range deletion spares the keys that are ingested with it.
+func (l *layer) writeTo(t *Tables, keys []ref) error {
+	w := sectioner{Tables: t, cuts: l.committed.size >= largeLayerBytes}
+	dropped := l.committed.dropped
+	for len(keys)+len(dropped) > 0 && t.err == nil {
+		if len(keys) == 0 || len(dropped) > 0 && bytes.Compare(dropped[0].Start, l.keys.bytes(keys[0])) <= 0 {
+			w.deleteRange(dropped[0].Start, dropped[0].End)
+			dropped = dropped[1:]
+		} else {
+			w.put(l.keys.bytes(keys[0]), l.values.bytes(l.keys.link(keys[0])))
+			keys = keys[1:]
+		}
+	}
+	return t.Finish()
+}
+
+// sectioner ends tables where sections and range deletions end.
+type sectioner struct {
+	*Tables
+	cuts     bool
+	section  []byte
+	dropping []byte // the end of the range deletion that the table began with
+}
+
+func (w *sectioner) deleteRange(start, end []byte) {
+	w.cut()
+	w.dropping = end
+	if table := w.table(); table != nil {
+		w.err = table.DeleteRange(start, end)
+	}
+}
+
+// put writes a key's value, or its deletion.
+func (w *sectioner) put(key, value []byte) {
+	section := key[:min(len(key), sectionBytes)]
+	inRange := bytes.Compare(key, w.dropping) < 0
+	if !inRange && (w.dropping != nil || !bytes.Equal(section, w.section)) {
+		w.cut()
+		w.section, w.dropping = section, nil
+	}
+	if value != nil {
+		w.Set(key, value)
+	} else if !inRange && w.table() != nil {
+		w.err = w.table().Delete(key)
+	}
+}
+
+func (w *sectioner) cut() {
+	if w.cuts {
+		w.endTable()
+	}
+}
+
+// Replace swaps the space's keys for those of some finished tables, or for none, atomically and durably.
+// It blocks. Nothing may write meanwhile, and what is read meanwhile may be a mixture.
+func (s *Space) Replace(with *Tables) (err error) {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if with == nil {
+		err = s.store.db.Excise(context.Background(), s.span)
+	} else {
+		_, err = s.store.db.IngestAndExcise(context.Background(), with.paths, nil, nil, s.span)
+	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.layers = append(s.layers, newLayer(s.store.seed)); len(s.layers) > 1; {
+		s.dropOldest()
+	}
+	return nil
+}

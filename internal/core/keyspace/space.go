@@ -1,0 +1,121 @@
+package keyspace
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reader is a Space, a Batch or a Snapshot.
+type Reader interface {
+	// Get returns a key's value, which may be kept but not changed, or nil.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys from start up to end, as they are at one moment, until visit returns
+	// false. It must copy what it keeps.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Space is one copy's span of a store. It has one writer, and is read from any goroutine.
+type Space struct {
+	store *Store
+	span  pebble.KeyRange
+
+	// mu is held only for work in memory, never while Pebble is called.
+	mu     sync.Mutex
+	layers []*layer // oldest first; all but the last are sealed
+	// saving is held while the span is changed in Pebble.
+	saving sync.Mutex
+}
+
+// Store returns the store that the space is in.
+func (s *Space) Store() *Store { return s.store }
+
+func (s *Space) open() *layer { return s.layers[len(s.layers)-1] }
+
+// progress says which of a layer's marks a reader goes by.
+type progress func(*layer) *mark
+
+func committed(l *layer) *mark { return &l.committed }
+func written(l *layer) *mark   { return &l.written }
+
+// Get implements Reader, as does Scan.
+func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key) }
+
+func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.scan(committed, start, end, visit)
+}
+
+// get may find in Pebble a value that was set after it looked at the layers. That is no less true.
+func (s *Space) get(at progress, key []byte) ([]byte, error) {
+	s.mu.Lock()
+	for i := len(s.layers) - 1; i >= 0; i-- {
+		if value, decided := s.layers[i].get(key, at(s.layers[i])); decided {
+			s.mu.Unlock()
+			return value, nil
+		}
+	}
+	s.mu.Unlock()
+	return getSaved(s.store.db, key)
+}
+
+func getSaved(from pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return orEmpty(bytes.Clone(value)), closer.Close()
+}
+
+func orEmpty(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+// Batch is the writer's side of a space. Until Commit, it alone reads what it has written.
+type Batch struct{ space *Space }
+
+// Batch begins one. If it is not committed, the space must not be written again before Replace.
+func (s *Space) Batch() Batch { return Batch{s} }
+
+// Get implements Reader, as does Scan.
+func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key) }
+
+func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return b.space.scan(written, start, end, visit)
+}
+
+// Set copies the key and the value.
+func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }
+
+// Delete removes a key, if it is there.
+func (b Batch) Delete(key []byte) { b.set(key, nil) }
+
+func (b Batch) set(key, value []byte) {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	b.space.open().set(key, value)
+}
+
+// DeleteRange removes the keys from start up to end.
+func (b Batch) DeleteRange(start, end []byte) {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	if bytes.Compare(start, end) < 0 {
+		b.space.open().deleteRange(start, end)
+	}
+}
+
+// Commit shows the batch to all readers.
+func (b Batch) Commit() {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	l := b.space.open()
+	b.space.store.unsaved.Add(int64(l.written.size - l.committed.size))
+	l.committed = l.written
+}
