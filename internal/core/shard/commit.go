@@ -104,7 +104,10 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 
 func (c *change) retractWrite(e *shardpb.Entry) {
 	for i, op := range e.Ops {
-		c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
+		// The write that is referred to is undone later, and sets the record then. Nobody reads meanwhile.
+		if _, refers := reference(e.Undo.Before[i]); !refers {
+			c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
+		}
 	}
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset

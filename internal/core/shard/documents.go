@@ -56,7 +56,7 @@ func (s *source) unpack(packed []byte) []byte {
 	return document
 }
 
-// loosen makes an entry readable without any dictionary.
+// loosen makes an entry readable without any dictionary, or any other entry.
 func (s *source) loosen(e *shardpb.Entry) {
 	e.Dictionaries = nil
 	for _, op := range e.Ops {
@@ -64,7 +64,7 @@ func (s *source) loosen(e *shardpb.Entry) {
 	}
 	for i, stored := range e.Undo.GetBefore() {
 		if r := parseRecord(stored); len(stored) > 0 {
-			r.packed = packing.Pack(nil, s.unpack(r.packed))
+			r.packed = packing.Pack(nil, s.documentBefore(e, i))
 			e.Undo.Before[i] = r.appendTo(nil)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -174,8 +175,18 @@ func (s *source) describeItem(name []byte, item *shardpb.Item) *pb.StrandedWrite
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
 func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
-	if before := w.GetUndo().GetBefore(); op < len(before) {
-		return s.unpack(parseRecord(before[op]).packed)
+	if op >= len(w.GetUndo().GetBefore()) {
+		return nil
 	}
-	return nil
+	before, refers := reference(w.Undo.Before[op])
+	if refers {
+		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.offset}
+		var earlier shardpb.Item
+		if !s.load(s.item(itemName(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.epoch, Seq: before.seq})), &earlier) {
+			s.check(fmt.Errorf("a stranded write overwrote that of entry %d, which the ledger lacks", before.offset))
+			return nil
+		}
+		before.packed = documentLeft(earlier.Write, w.Ops[op].Key)
+	}
+	return s.unpack(before.packed)
 }

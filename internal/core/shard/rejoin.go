@@ -6,10 +6,19 @@ import (
 )
 
 // One step of an undo stops at either bound, so that memory and the wait of other shards are bounded too.
+// A shard takes one step at a time, so small steps would leave the busiest waiting for Raft.
 const (
-	UndoStepEntries = 256
+	UndoStepEntries = 2048
 	undoStepBytes   = 1 << 20
+	// Raft bounds by their bytes the commands that a copy may fall behind by, and applies at once. A step
+	// carries ballast, or a copy that lagged would undo everything in one commit.
+	undoStepBallast = 64 << 10
 )
+
+// UndoStep returns the command for the next step.
+func UndoStep() *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{Ballast: make([]byte, undoStepBallast)}}}
+}
 
 // undoStep files and undoes some stranded entries, newest first. Its progress is in the same commit
 // as its work, so any leader carries on where the last stopped.
@@ -22,7 +31,7 @@ func (c *change) undoStep() {
 	outbox := c.unwind()
 	stranding, offset := a.Outbox.NextToUndo()
 	for room := (page{UndoStepEntries, undoStepBytes}); stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
-		e, size := outbox.take(offset)
+		e, size := outbox.take(stranding, offset)
 		if c.err != nil {
 			return
 		}

@@ -43,7 +43,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
-				e.Undo = undos.undoOf(p.Offset, e)
+				e.Undo = undos.undoOf(p.Offset, e, p.Offset)
 			}
 			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
 			r.loosen(e)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,12 +16,21 @@ import (
 //
 // That entry may be delivered while the one that refers to it is not, and is then stranded. So the
 // outbox is trimmed only behind what any undo may still refer to.
+//
+// If both are stranded together, the reference is never followed here. It goes into the ledger as it
+// is, where the earlier write is an item too, in both regions and for ever.
 const (
 	// farthestReference, in entries, lets a long backlog free its disk as it drains.
 	farthestReference = 1 << 16
 	// A reference is followed by reading a whole entry, so a larger commit keeps copies.
 	mostReferences = 16
 )
+
+// reference reports whether a record of an undo has been kept without its document.
+func reference(stored []byte) (record, bool) {
+	r := parseRecord(stored)
+	return r, len(stored) > 0 && len(r.packed) == 0
+}
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
 func (c *change) keepUndo(offset uint64, undo *shardpb.Undo) {
@@ -66,14 +76,15 @@ func (s *source) undoReader(here pb.Region) undoReader {
 	return undoReader{source: s, undo: cursor{series: s.undos()}, referred: cursor{series: s.log(here)}}
 }
 
-// undoOf returns what undoes the write at an offset, with whole records, or nil if that is gone.
-func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry) *shardpb.Undo {
+// undoOf returns what undoes the write at an offset, or nil if that is gone. It follows the
+// references to entries before the first that is stranded with it.
+func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded uint64) *shardpb.Undo {
 	undo := &shardpb.Undo{}
 	if r.check(undo.UnmarshalVTUnsafe(r.itemAt(&r.undo, offset))); len(undo.Before) != len(write.Ops) {
 		return nil
 	}
 	for i, stored := range undo.Before {
-		if before := parseRecord(stored); len(stored) > 0 && len(before.packed) == 0 {
+		if before, refers := reference(stored); refers && before.offset < firstStranded {
 			if before.packed = r.written(before.offset, write.Ops[i].Key); before.packed == nil {
 				return nil
 			}
@@ -88,6 +99,10 @@ func (r *undoReader) written(offset uint64, key string) []byte {
 	e, raw := &shardpb.Entry{}, r.itemAt(&r.referred, offset)
 	r.check(e.UnmarshalVTUnsafe(raw))
 	r.followed += len(raw)
+	return documentLeft(e, key)
+}
+
+func documentLeft(e *shardpb.Entry, key string) []byte {
 	for _, op := range slices.Backward(e.Ops) {
 		if op.Key == key {
 			return op.Value
@@ -110,13 +125,13 @@ func (c *change) unwind() *unwinding {
 }
 
 // take returns an entry with its undo, and how many bytes that took. If it fails, so has the change.
-func (u *unwinding) take(offset uint64) (e *shardpb.Entry, size int) {
+func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Entry, size int) {
 	if !u.outbox.holds(offset) {
 		u.close()
 	}
 	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
 	if u.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
-		if e.Undo = u.undoOf(offset, e); raw == nil || e.Undo == nil {
+		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
 			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.account.UndoFloor))
 			return nil, 0
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -58,7 +59,7 @@ func (l *lone) age(delivered uint64) {
 func (l *lone) rejoin(ruler *lone) {
 	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler.Account().CloneVT(), Echo: l.Account().Incarnation}}})
 	for l.Account().Phase == ownership.Phase_PHASE_UNDOING {
-		l.do(&shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{}}})
+		l.do(UndoStep())
 	}
 	ruler.deliver(l, ruler.Account().Outbox.End)
 	l.deliver(ruler, l.Account().Outbox.End)
@@ -115,5 +116,33 @@ func TestWhatIsTrimmedFromARunIsNotShown(t *testing.T) {
 	east.age(farthestReference + 50)
 	if east.ReadBatch(50, 1) != nil || east.ReadBatch(51, 1) == nil {
 		t.Fatalf("the outbox should begin at 51, and is trimmed through %d", east.Account().Outbox.Trimmed)
+	}
+}
+
+func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
+	const writes = 2*UndoStepEntries + 1
+	east, west := twins(t)
+	east.put("a", `"saved"`)
+	cut := east.Account().Outbox.End
+	east.deliver(west, cut)
+	east.putAll(writes, func(i int) (string, string) { return "a", fmt.Sprint(i) })
+	west.takeOver()
+	east.rejoin(west)
+	if got := east.get("a"); got != `"saved"` {
+		t.Errorf("the undo left %s", got)
+	}
+	var last shardpb.Entry
+	if err := last.UnmarshalVT(east.ReadBatch(cut+writes, 1).Entries[0]); err != nil {
+		t.Fatal(err)
+	}
+	if _, refers := reference(last.Undo.Before[0]); !refers {
+		t.Error("a document crossed the link twice")
+	}
+	for _, l := range []*lone{east, west} {
+		salvage, _ := l.ReadSalvage(pb.East, cut+writes)
+		before, _ := packing.Unpack(nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
+		if string(before) != fmt.Sprint(writes-2) {
+			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
+		}
 	}
 }

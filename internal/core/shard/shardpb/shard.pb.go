@@ -936,7 +936,9 @@ func (x *Takeover) GetVouchedIncarnation() uint64 {
 }
 
 type UndoStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Makes the command weigh something like its work.
+	Ballast       []byte `protobuf:"bytes,1,opt,name=ballast,proto3" json:"ballast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UndoStep) GetBallast() []byte {
+	if x != nil {
+		return x.Ballast
+	}
+	return nil
 }
 
 // Salvage is what a shard that is about to be re-seeded still holds past the cut.
@@ -1321,8 +1330,8 @@ func (x *Entry) GetLoss() *homeportv1.LossWindow {
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each operation, the stored record. Empty if there was none. Until the entry is stranded, one
-	// without a document refers to the entry that put it.
+	// For each operation, the stored record. Empty if there was none. One without a document refers to
+	// the write that put it: an entry of the outbox or, once both are stranded, an item of the ledger.
 	Before [][]byte `protobuf:"bytes,1,rep,name=before,proto3" json:"before,omitempty"`
 	// The tenant's previous entry.
 	LastOrigin    homeportv1.Region `protobuf:"varint,2,opt,name=last_origin,json=lastOrigin,proto3,enum=homeport.v1.Region" json:"last_origin,omitempty"`
@@ -2165,9 +2174,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
-	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\"\n" +
-	"\n" +
-	"\bUndoStep\"\xab\x01\n" +
+	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\"$\n" +
+	"\bUndoStep\x12\x18\n" +
+	"\aballast\x18\x01 \x01(\fR\aballast\"\xab\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
