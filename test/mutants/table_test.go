@@ -31,6 +31,16 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo"},
 	},
 	{
+		"save a checkpoint without the undos that wait",
+		[]edit{{"replica/checkpoint.go", ` || !g.survives(g.settle(), "settling")`, ""}},
+		simulator,
+	},
+	{
+		"send a snapshot without the undos that wait",
+		[]edit{{"replica/snapshot_send.go", "if g.settle() != nil {", "if false {"}},
+		simulator,
+	},
+	{
 		"merge a stranded write",
 		[]edit{
 			{"shard/rejoin.go", "c.retract(e)", ""},

@@ -79,9 +79,10 @@ func (o *origin) Apply(b keyspace.Batch, entries []replica.Entry) error {
 	return nil
 }
 
-func (*origin) Applied()               {}
-func (*origin) Changed(replica.Status) {}
-func (*origin) Close()                 {}
+func (*origin) Settle(keyspace.Batch) error { return nil }
+func (*origin) Applied()                    {}
+func (*origin) Changed(replica.Status)      {}
+func (*origin) Close()                      {}
 
 func newWorld(seed uint64) *sim.World {
 	w := sim.NewWorld(seed)

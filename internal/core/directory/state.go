@@ -167,6 +167,8 @@ func (s *state) record(b keyspace.Batch, r *pb.AuditRecord) {
 	}
 }
 
+func (s *state) Settle(keyspace.Batch) error { return nil }
+
 func (s *state) Applied() {
 	outcomes := s.outcomes
 	s.outcomes = nil

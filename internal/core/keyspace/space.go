@@ -49,15 +49,19 @@ func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 // get may find in Pebble a value that was set after it looked at the layers. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
-	s.mu.Lock()
-	for i := len(s.layers) - 1; i >= 0; i-- {
-		if value, decided := s.layers[i].get(key, at(s.layers[i])); decided {
-			s.mu.Unlock()
-			return value, nil
-		}
+	if value, unsaved := s.getUnsaved(at, key); unsaved {
+		return value, nil
 	}
-	s.mu.Unlock()
 	return getSaved(s.store.db, key)
+}
+
+func (s *Space) getUnsaved(at progress, key []byte) (value []byte, unsaved bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := len(s.layers) - 1; i >= 0 && !unsaved; i-- {
+		value, unsaved = s.layers[i].get(key, at(s.layers[i]))
+	}
+	return value, unsaved
 }
 
 func getSaved(from pebble.Reader, key []byte) ([]byte, error) {
@@ -89,6 +93,15 @@ func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key
 func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return b.space.scan(written, start, end, visit)
 }
+
+// Unsaved is Get for a key whose value is in memory. For any other it reports false, and then Saved
+// returns that value until the next Seal, whatever is written meanwhile.
+func (b Batch) Unsaved(key []byte) (value []byte, unsaved bool) {
+	return b.space.getUnsaved(written, key)
+}
+
+// Saved returns what Pebble has under a key.
+func (b Batch) Saved(key []byte) ([]byte, error) { return getSaved(b.space.store.db, key) }
 
 // Set copies the key and the value.
 func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }

@@ -348,6 +348,7 @@ type idleShard struct{}
 
 func (idleShard) Load() error                                 { return nil }
 func (idleShard) Apply(keyspace.Batch, []replica.Entry) error { return nil }
+func (idleShard) Settle(keyspace.Batch) error                 { return nil }
 func (idleShard) Applied()                                    {}
 func (idleShard) Changed(replica.Status)                      {}
 func (idleShard) Close()                                      {}

@@ -97,6 +97,7 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		s.flying -= s.flights[0].size
 		s.flights = s.flights[1:]
 	}
+	s.shard.Delivered(end)
 	s.release()
 	if s.next <= a.Outbox.End {
 		s.peer.data.Kick()

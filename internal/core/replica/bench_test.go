@@ -143,6 +143,8 @@ func (o *orders) Apply(b keyspace.Batch, entries []Entry) error {
 	return nil
 }
 
+func (*orders) Settle(keyspace.Batch) error { return nil }
+
 func (o *orders) Applied() {
 	if !o.group.status.Leading {
 		return

@@ -42,9 +42,19 @@ func (g *Group) unsealed() int {
 	return g.keys.Unsealed()
 }
 
+// settle makes the copy's keys say all that its state machine knows. After a failure they never will.
+func (g *Group) settle() error {
+	if b := g.keys.Batch(); g.unsettled == nil {
+		if g.unsettled = g.state.Settle(b); g.unsettled == nil {
+			b.Commit()
+		}
+	}
+	return g.unsettled
+}
+
 // seal begins a checkpoint, which is durable after the next Save of the copy's keys.
 func (g *Group) seal() {
-	if g.installing || g.erasing || g.applied.Index == g.sealed.index {
+	if g.installing || g.erasing || g.applied.Index == g.sealed.index || !g.survives(g.settle(), "settling") {
 		return
 	}
 	b := g.keys.Batch()

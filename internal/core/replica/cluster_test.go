@@ -330,6 +330,8 @@ func (l *list) Apply(b keyspace.Batch, entries []Entry) error {
 	return nil
 }
 
+func (*list) Settle(keyspace.Batch) error { return nil }
+
 func (l *list) Applied() {
 	c, id := l.cluster, l.group.ID()
 	for _, value := range l.fresh {

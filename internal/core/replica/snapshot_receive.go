@@ -130,6 +130,9 @@ func (g *Group) install(in *incoming) {
 	}
 	g.stopRaft()
 	g.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
+	if g.erasing {
+		return
+	}
 	g.installing, g.incoming = true, nil
 	g.publish()
 	h.offLoop(func() error { return g.keys.Replace(in.tables) }, func(err error) {

@@ -70,6 +70,10 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 }
 
 func (g *Group) offer(o *outgoing) {
+	if g.settle() != nil {
+		g.wake() // to be erased
+		return
+	}
 	o.view = g.keys.Snapshot()
 	offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
 	o.sentAt = g.host.m.Now()

@@ -40,6 +40,9 @@ type StateMachine interface {
 	Apply(b keyspace.Batch, entries []Entry) error
 	// Applied runs on the loop once that batch is visible in the store.
 	Applied()
+	// Settle runs on the loop before a checkpoint or a snapshot, and writes whatever Apply has kept
+	// only in memory. If nothing was applied since the last time, it must write nothing.
+	Settle(b keyspace.Batch) error
 	// Changed runs on the loop when the copy's status changes.
 	Changed(Status)
 	// Close runs on the loop before the copy's keys are deleted from this node.

@@ -40,8 +40,12 @@ type result struct {
 	Result
 }
 
+func (s *Shard) change(b keyspace.Batch) *change {
+	return &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+}
+
 func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
-	c := &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+	c := s.change(b)
 	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
 		switch {
@@ -89,6 +93,9 @@ func (c *change) command(data []byte) {
 	}
 	c.unixMs = command.UnixMs
 	_, c.awaited = c.shard.pending[command.Id]
+	if d := command.Delivery; d != nil {
+		c.deliver(d.Term, d.Offset)
+	}
 	r := c.execute(&command)
 	if c.awaited {
 		r.Term = ownership.Term(c.account.Term)

@@ -3,9 +3,7 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -35,12 +33,12 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, e := c.overwritten(r.Tenant, r.Ops)
+	before, e := c.overwritten(r.Tenant, r.Ops, true)
 	if e != nil {
 		return refused(e)
 	}
 	for i, op := range r.Ops {
-		if e := c.unmet(op, before[i]); e != nil {
+		if e := c.unmet(op, before[i].stored); e != nil {
 			return refused(e)
 		}
 		op.IfMatch, op.IfAbsent = "", false
@@ -48,18 +46,6 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before)
 	t = c.tenants.current(r.Tenant)
 	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
-}
-
-// overwritten returns the stored records that the operations would replace.
-func (c *change) overwritten(tenant string, ops []*pb.Op) ([][]byte, *pb.Error) {
-	before, size := make([][]byte, len(ops)), 0
-	for i, op := range ops {
-		before[i] = c.storedRecord(tenant, op.Key)
-		if size += packing.Size(parseRecord(before[i]).packed); size > limits.OverwrittenBytes {
-			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
-		}
-	}
-	return before, nil
 }
 
 func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
@@ -76,15 +62,15 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 }
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
-func (c *change) write(e *shardpb.Entry, before [][]byte) (offset uint64) {
+func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
-	undo := &shardpb.Undo{Before: before, LastOrigin: t.lastOrigin, LastOffset: t.lastOffset}
+	undo := waitingUndo{lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	c.supersedeNamesakes(e)
 	c.attachDictionaries(e)
-	offset = c.append(e)
-	c.keepUndo(offset, undo)
-	return offset
+	undo.offset = c.append(e)
+	c.keepUndo(undo)
+	return undo.offset
 }
 
 func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {

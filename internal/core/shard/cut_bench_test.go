@@ -114,6 +114,7 @@ func startNode(b *testing.B) *node {
 // propose leaves documents as they are, as if they had been packed.
 func (n *node) propose(shard int, c *shardpb.Command) {
 	c.UnixMs = 1_800_000_000_000 + n.world.Now().Milliseconds()
+	c.Delivery, n.shards[shard].delivery = n.shards[shard].delivery, nil
 	if err := n.shards[shard].group.Propose(codec.Encode(c)); err != nil {
 		n.b.Fatal(err)
 	}
@@ -176,7 +177,7 @@ func (n *node) write(t *merchant, ops []*pb.Op) {
 	n.batches[t.shard].Entries = append(n.batches[t.shard].Entries, codec.Encode(e))
 }
 
-const stepTime = 10 * time.Millisecond
+const stepTime, roundTrip = 10 * time.Millisecond, 80 * time.Millisecond
 
 // step proposes West's batches, and lets everything apply.
 func (n *node) step() {
@@ -214,6 +215,7 @@ func (n *node) outboxEnds() (ends []uint64) {
 func (n *node) phase(name string, length time.Duration, multiple int, delivered func(i int, s *Shard, done float64) uint64) {
 	cpu, written := n.costs()
 	writes, due, most, making := n.writes, 0.0, int64(0), time.Duration(0)
+	var sent [nodeShards]uint64
 	for elapsed := stepTime; elapsed <= length; elapsed += stepTime {
 		began := time.Now()
 		for due += nodeWrites * *share * stepTime.Seconds(); due >= 1; due-- {
@@ -223,9 +225,15 @@ func (n *node) phase(name string, length time.Duration, multiple int, delivered 
 			}
 		}
 		making += time.Since(began)
+		if elapsed%roundTrip == 0 {
+			for i, s := range n.shards {
+				s.Delivered(sent[i])
+				sent[i] = delivered(i, s, float64(elapsed)/float64(length))
+			}
+		}
 		if n.step(); elapsed%(10*time.Second) == 0 {
 			most = max(most, n.diskUsed())
-			n.tick(func(i int, s *Shard) uint64 { return delivered(i, s, float64(elapsed)/float64(length)) })
+			n.tick(func(i int, _ *Shard) uint64 { return sent[i] })
 		}
 	}
 	cpuAfter, writtenAfter := n.costs()

@@ -177,7 +177,7 @@ func (c *change) wipe() {
 	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, state.StrandedOpen = 0, 0, 0
-	state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0
+	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
 	c.shard.sieve, c.shard.filed = &sieve{}, &sieve{}
 	c.reloadTenants()
 }

@@ -71,13 +71,13 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		}
 		key = ownKey
 	}
-	before, e := c.overwritten(w.Tenant, w.Ops)
+	before, e := c.overwritten(w.Tenant, w.Ops, false)
 	if e != nil {
 		return e
 	}
 	// Documents are compared, not ETags, so that a run of stranded writes to one record replays in order.
 	for i, op := range w.Ops {
-		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(c.unpack(parseRecord(before[i]).packed), c.documentBefore(w, i))) {
+		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(c.unpack(parseRecord(before[i].stored).packed), c.documentBefore(w, i))) {
 			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
 		}
 	}

@@ -30,10 +30,9 @@ func (c *change) tick(t *shardpb.Tick) {
 		state.Milestones = state.Milestones[1:]
 	}
 
-	if state.OwedBytes += t.OwedBytes; t.Delivered > a.UndoFloor {
-		state.OwedBytes = 0
-	}
-	c.raiseUndoFloor(t.Delivered)
+	state.OwedBytes += t.OwedBytes
+	c.deliver(t.Term, t.Delivered)
+	c.dropUndos()
 	if oldest := state.Milestones[0]; expired(oldest) {
 		c.trim(c.here, min(oldest.OutboxEnd, c.unneeded()))
 		c.trim(c.here.Other(), oldest.InboxEnd)
@@ -41,6 +40,7 @@ func (c *change) tick(t *shardpb.Tick) {
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
 		c.raiseUndoFloor(a.Outbox.End)
+		c.dropUndos()
 		c.trim(c.here, a.Outbox.End)
 	}
 

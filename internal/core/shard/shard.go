@@ -35,6 +35,10 @@ type Shard struct {
 	tails   tails
 	applied *change // between Apply and Applied
 
+	waiting   waiting
+	unsettled bool              // the store lacks some undo, or the floor
+	delivery  *shardpb.Delivery // for the next proposal
+
 	sieve  *sieve // of receipts
 	filed  *sieve // of namesakes
 	logged uint64 // bytes, since it last proposed a tick
@@ -121,6 +125,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		c = &shardpb.Command{Body: &shardpb.Command_Commit{Commit: s.pack(commit)}, Fingerprint: fingerprint(commit.Ops)}
 	}
 	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
+	c.Delivery, s.delivery = s.delivery, nil
 	if err := s.group.Propose(codec.Encode(c)); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
@@ -133,7 +138,7 @@ func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 // Load implements replica.StateMachine, as do the methods below.
 func (s *Shard) Load() error {
 	src := s.source(s.group.Store())
-	s.state = &shardpb.State{}
+	s.state, s.waiting, s.unsettled = &shardpb.State{}, waiting{}, false
 	if !src.load(s.keys.start(tableState, 0), s.state) {
 		s.state.Account = ownership.NewAccount(s.region)
 	}
@@ -164,6 +169,7 @@ func (s *Shard) Changed(status replica.Status) {
 	s.status = status
 	s.publish()
 	if was.Leading && (!status.Leading || status.RaftTerm != was.RaftTerm) {
+		s.delivery = nil
 		s.abandonProposals()
 	}
 	s.observer.Changed(s)

@@ -43,6 +43,7 @@ func (c *change) confirm() {
 // judged again here, against the state as it now is.
 func (c *change) meet(m *shardpb.Meet) {
 	a, twin := c.account, m.Twin
+	c.storeUndos() // for a rejoin or a salvage, during which there are no new ones
 	switch a.Meet(twin, m.Echo == a.Incarnation) {
 	case ownership.CarryOn:
 		return

@@ -32,8 +32,7 @@ func reference(stored []byte) (record, bool) {
 	return r, len(stored) > 0 && len(r.packed) == 0
 }
 
-// keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
-func (c *change) keepUndo(offset uint64, undo *shardpb.Undo) {
+func (c *change) storeUndo(offset uint64, undo *shardpb.Undo) {
 	for i, stored := range undo.Before {
 		r := parseRecord(stored)
 		if r.origin == c.here && r.offset > c.account.UndoFloor && offset-r.offset <= farthestReference && len(undo.Before) <= mostReferences {
@@ -43,12 +42,12 @@ func (c *change) keepUndo(offset uint64, undo *shardpb.Undo) {
 	c.add(&c.shard.tails.undo, offset, codec.Encode(undo))
 }
 
-// raiseUndoFloor drops what undoes the entries that the other region has: no cut can fall below them.
-func (c *change) raiseUndoFloor(offset uint64) {
+// dropUndos removes the stored ones that the floor has passed.
+func (c *change) dropUndos() {
 	a, state := c.account, c.state
-	if offset > a.UndoFloor {
-		c.drop(c.undos(), a.UndoFloor, offset)
-		a.UndoFloor = offset
+	if a.UndoFloor > state.UndosDropped {
+		c.drop(c.undos(), state.UndosDropped, a.UndoFloor)
+		state.UndosDropped = a.UndoFloor
 	}
 	// An undo refers only above the floor of its time. So once all that were made before some
 	// moment are dropped, nothing refers to what was then delivered.

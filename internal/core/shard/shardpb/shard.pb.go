@@ -116,7 +116,9 @@ type Command struct {
 	//	*Command_Dictionary
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// Of a commit's operations, before they were packed.
-	Fingerprint   uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Rides with any command.
+	Delivery      *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *Command) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *Command) GetDelivery() *Delivery {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -380,6 +389,59 @@ func (*Command_Seed) isCommand_Body() {}
 
 func (*Command_Dictionary) isCommand_Body() {}
 
+// Delivery is how far the other region has the outbox.
+type Delivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delivery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Delivery) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type Create struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -392,7 +454,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +466,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +479,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Create) GetTenant() string {
@@ -461,7 +523,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +535,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +548,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Move) GetOrder() uint64 {
@@ -534,7 +596,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +608,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +621,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resolve) GetRequest() *homeportv1.ResolveRequest {
@@ -594,7 +656,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +668,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +681,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Batch) GetOrigin() homeportv1.Region {
@@ -685,7 +747,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +759,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +772,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -787,7 +849,7 @@ type Meet struct {
 
 func (x *Meet) Reset() {
 	*x = Meet{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +861,7 @@ func (x *Meet) String() string {
 func (*Meet) ProtoMessage() {}
 
 func (x *Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +874,7 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meet.ProtoReflect.Descriptor instead.
 func (*Meet) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Meet) GetTwin() *ownership.Account {
@@ -839,7 +901,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -886,7 +948,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +960,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +973,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -945,7 +1007,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1019,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1032,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndoStep) GetBallast() []byte {
@@ -997,7 +1059,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1071,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1084,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1078,7 +1140,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1152,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1165,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1180,7 +1242,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1254,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1267,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1342,7 +1404,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1416,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1429,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1407,7 +1469,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1481,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1494,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1496,7 +1558,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1570,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1583,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1562,7 +1624,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1636,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1649,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -1649,7 +1711,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1723,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1736,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -1711,6 +1773,8 @@ type State struct {
 	NextPiece   uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// The undo floor at the last tick.
+	UndosDropped uint64 `protobuf:"varint,25,opt,name=undos_dropped,json=undosDropped,proto3" json:"undos_dropped,omitempty"`
 	// No undo refers to this entry of the outbox, or an earlier one.
 	Unreferenced uint64 `protobuf:"varint,22,opt,name=unreferenced,proto3" json:"unreferenced,omitempty"`
 	// The undo floor and the end of the outbox, at one moment.
@@ -1725,7 +1789,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1801,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1814,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -1865,6 +1929,13 @@ func (x *State) GetOwedBytes() uint64 {
 	return 0
 }
 
+func (x *State) GetUndosDropped() uint64 {
+	if x != nil {
+		return x.UndosDropped
+	}
+	return 0
+}
+
 func (x *State) GetUnreferenced() uint64 {
 	if x != nil {
 		return x.Unreferenced
@@ -1913,7 +1984,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1996,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2009,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -1987,7 +2058,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2070,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2083,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2049,7 +2120,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2132,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2145,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2109,7 +2180,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xcf\x05\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\x85\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2129,8 +2200,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
 	"dictionary\x12 \n" +
-	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprintB\x06\n" +
-	"\x04body\"\x8f\x01\n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
+	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
+	"\x04body\"6\n" +
+	"\bDelivery\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -2239,7 +2314,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xa5\x06\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xca\x06\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
@@ -2261,7 +2336,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12\"\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12#\n" +
+	"\rundos_dropped\x18\x19 \x01(\x04R\fundosDropped\x12\"\n" +
 	"\funreferenced\x18\x16 \x01(\x04R\funreferenced\x12\x1f\n" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
 	"notedFloor\x12\x1b\n" +
@@ -2312,86 +2388,88 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
-	(*Create)(nil),                    // 2: homeport.shard.Create
-	(*Move)(nil),                      // 3: homeport.shard.Move
-	(*Resolve)(nil),                   // 4: homeport.shard.Resolve
-	(*Batch)(nil),                     // 5: homeport.shard.Batch
-	(*Tick)(nil),                      // 6: homeport.shard.Tick
-	(*Meet)(nil),                      // 7: homeport.shard.Meet
-	(*Vouch)(nil),                     // 8: homeport.shard.Vouch
-	(*Takeover)(nil),                  // 9: homeport.shard.Takeover
-	(*UndoStep)(nil),                  // 10: homeport.shard.UndoStep
-	(*Salvage)(nil),                   // 11: homeport.shard.Salvage
-	(*Seed)(nil),                      // 12: homeport.shard.Seed
-	(*Entry)(nil),                     // 13: homeport.shard.Entry
-	(*Undo)(nil),                      // 14: homeport.shard.Undo
-	(*Handover)(nil),                  // 15: homeport.shard.Handover
-	(*Resolution)(nil),                // 16: homeport.shard.Resolution
-	(*Item)(nil),                      // 17: homeport.shard.Item
-	(*Namesakes)(nil),                 // 18: homeport.shard.Namesakes
-	(*State)(nil),                     // 19: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 20: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 21: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 22: homeport.shard.Milestone
-	(*homeportv1.CommitRequest)(nil),  // 23: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 24: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 25: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 26: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 27: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 28: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 29: homeport.v1.StrandedState
+	(*Delivery)(nil),                  // 2: homeport.shard.Delivery
+	(*Create)(nil),                    // 3: homeport.shard.Create
+	(*Move)(nil),                      // 4: homeport.shard.Move
+	(*Resolve)(nil),                   // 5: homeport.shard.Resolve
+	(*Batch)(nil),                     // 6: homeport.shard.Batch
+	(*Tick)(nil),                      // 7: homeport.shard.Tick
+	(*Meet)(nil),                      // 8: homeport.shard.Meet
+	(*Vouch)(nil),                     // 9: homeport.shard.Vouch
+	(*Takeover)(nil),                  // 10: homeport.shard.Takeover
+	(*UndoStep)(nil),                  // 11: homeport.shard.UndoStep
+	(*Salvage)(nil),                   // 12: homeport.shard.Salvage
+	(*Seed)(nil),                      // 13: homeport.shard.Seed
+	(*Entry)(nil),                     // 14: homeport.shard.Entry
+	(*Undo)(nil),                      // 15: homeport.shard.Undo
+	(*Handover)(nil),                  // 16: homeport.shard.Handover
+	(*Resolution)(nil),                // 17: homeport.shard.Resolution
+	(*Item)(nil),                      // 18: homeport.shard.Item
+	(*Namesakes)(nil),                 // 19: homeport.shard.Namesakes
+	(*State)(nil),                     // 20: homeport.shard.State
+	(*TakeoverRecord)(nil),            // 21: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),               // 22: homeport.shard.OrderRecord
+	(*Milestone)(nil),                 // 23: homeport.shard.Milestone
+	(*homeportv1.CommitRequest)(nil),  // 24: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 25: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 26: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 27: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 28: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 29: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 30: homeport.v1.StrandedState
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	23, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	5,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
-	2,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	3,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	4,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	6,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	7,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
-	8,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	9,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	10, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
-	11, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	12, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	24, // 12: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	24, // 13: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	25, // 14: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	24, // 15: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	26, // 16: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	13, // 17: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	24, // 18: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	19, // 19: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 20: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	27, // 21: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	14, // 22: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	15, // 23: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	16, // 24: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	28, // 25: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	24, // 26: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	24, // 27: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	24, // 28: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	24, // 29: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	24, // 30: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	29, // 31: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	13, // 32: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	24, // 33: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	29, // 34: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	26, // 35: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	20, // 36: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	21, // 37: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	22, // 38: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	28, // 39: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	28, // 40: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
+	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	5,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	7,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	8,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	9,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	10, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	11, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
+	12, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	13, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	2,  // 12: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	25, // 13: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	25, // 14: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	26, // 15: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	25, // 16: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	27, // 17: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	14, // 18: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	25, // 19: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	20, // 20: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 21: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	28, // 22: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	15, // 23: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	16, // 24: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	17, // 25: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	29, // 26: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	25, // 27: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	25, // 28: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	25, // 29: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	25, // 30: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	25, // 31: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	30, // 32: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	14, // 33: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	25, // 34: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	30, // 35: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	27, // 36: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	21, // 37: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	22, // 38: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	23, // 39: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	29, // 40: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	29, // 41: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -2420,7 +2498,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

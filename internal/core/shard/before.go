@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// To read the record that it overwrites is the dearest part of a write, and nearly always for nothing:
+// a tenth of a second later the other region has the write, and it can never be undone. So an undo
+// waits in memory, and a record that is only on disk is left unread meanwhile. It stays there until
+// the next checkpoint, before which Settle stores every undo that is still waiting.
+//
+// When an undo is stored differs from copy to copy. What it says does not.
+const (
+	mostWaitingRecords = 1024
+	mostWaitingBytes   = 1 << 20
+	// So few records cannot be too much to overwrite, whatever their size.
+	mostUnread = limits.OverwrittenBytes / limits.RecordBytes
+)
+
+// before is a record that a write overwrites: as it was stored, or else its key.
+type before struct{ stored, unread []byte }
+
+// waitingUndo is one that is not yet stored.
+type waitingUndo struct {
+	offset     uint64
+	lastOrigin pb.Region
+	lastOffset uint64
+	before     []before
+}
+
+// waiting is a shard's undos that are not yet stored, oldest first.
+type waiting struct {
+	undos          []waitingUndo
+	records, bytes int
+}
+
+func (w *waiting) push(u waitingUndo) {
+	w.undos = append(w.undos, u)
+	w.count(u, 1)
+}
+
+func (w *waiting) pop() (u waitingUndo) {
+	u, w.undos[0], w.undos = w.undos[0], u, w.undos[1:]
+	w.count(u, -1)
+	return u
+}
+
+func (w *waiting) count(u waitingUndo, sign int) {
+	for _, b := range u.before {
+		w.records, w.bytes = w.records+sign, w.bytes+sign*len(b.stored)
+	}
+}
+
+// overwritten returns the records that the operations would replace. If the write is blind, only those
+// that a condition needs are sure to have been read.
+func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before, *pb.Error) {
+	// Behind a backlog every undo will be stored, and the cache can help only now.
+	blind = blind && len(ops) <= mostUnread && c.account.Outbox.End-c.account.UndoFloor < mostWaitingRecords
+	records, size := make([]before, len(ops)), 0
+	for i, op := range ops {
+		if blind && op.IfMatch == "" && !op.IfAbsent {
+			records[i] = c.unsavedRecord(c.record(tenant, op.Key))
+		} else {
+			records[i].stored = c.storedRecord(tenant, op.Key)
+		}
+		if size += packing.Size(parseRecord(records[i].stored).packed); size > limits.OverwrittenBytes {
+			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
+		}
+	}
+	return records, nil
+}
+
+func (c *change) unsavedRecord(key []byte) before {
+	if stored, unsaved := c.batch.Unsaved(key); unsaved {
+		return before{stored: stored}
+	}
+	return before{unread: key}
+}
+
+// keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
+func (c *change) keepUndo(u waitingUndo) {
+	w := &c.shard.waiting
+	for w.push(u); w.records > mostWaitingRecords || w.bytes > mostWaitingBytes; {
+		c.storeOldestUndo()
+	}
+	c.shard.unsettled = true
+}
+
+// storeUndos must come before anything reads an undo.
+func (c *change) storeUndos() {
+	for len(c.shard.waiting.undos) > 0 {
+		c.storeOldestUndo()
+	}
+}
+
+func (c *change) storeOldestUndo() {
+	u := c.shard.waiting.pop()
+	undo := &shardpb.Undo{Before: make([][]byte, len(u.before)), LastOrigin: u.lastOrigin, LastOffset: u.lastOffset}
+	for i, b := range u.before {
+		if b.unread != nil {
+			var err error
+			b.stored, err = c.batch.Saved(b.unread)
+			c.check(err)
+		}
+		undo.Before[i] = b.stored
+	}
+	c.storeUndo(u.offset, undo)
+}
+
+// Delivered tells the leader how far the other region has the outbox. Its next proposal tells the copies.
+func (s *Shard) Delivered(offset uint64) {
+	if offset > s.Account().UndoFloor {
+		s.delivery = &shardpb.Delivery{Term: s.Account().Term, Offset: offset}
+	}
+}
+
+// deliver raises the undo floor to what the other region has: no cut can fall below that. The state
+// is not stored for this alone, since it happens a hundred times a second.
+func (c *change) deliver(term, offset uint64) {
+	if a := c.account; term == a.Term && a.Readable() && offset > a.UndoFloor {
+		c.raiseUndoFloor(offset)
+		c.state.OwedBytes = 0
+	}
+}
+
+func (c *change) raiseUndoFloor(offset uint64) {
+	c.account.UndoFloor, c.shard.unsettled = offset, true
+	for w := &c.shard.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
+		w.pop()
+	}
+}
+
+// Settle implements replica.StateMachine.
+func (s *Shard) Settle(b keyspace.Batch) error {
+	if !s.unsettled {
+		return nil
+	}
+	s.unsettled = false
+	c := s.change(b)
+	c.storeUndos()
+	c.sealRuns()
+	c.set(c.start(tableState, 0), codec.Encode(c.state))
+	return c.err
+}
