@@ -29,10 +29,12 @@ func (s series) key(offset uint64) []byte {
 type run struct {
 	first uint64
 	items [][]byte
+	size  int // as stored
 }
 
 // parseRun keeps the value. One that is damaged gives no items.
 func parseRun(last uint64, value []byte) (r run) {
+	r.size = len(value)
 	for len(value) > 0 {
 		var size uint64
 		if value = uvarints(value, &size); value == nil || size > uint64(len(value)) {
@@ -65,10 +67,22 @@ func (s *source) runs(in series, offset uint64, visit func(run) bool) {
 type cursor struct {
 	series series
 	run
+	// One that goes backward keeps the runs before its own, since a run may hold a single item.
+	backward bool
+	earlier  []run
 }
+
+// About how much a backward cursor reads at once.
+const (
+	readBackItems = 512
+	readBackBytes = 256 << 10
+)
 
 // itemAt returns the item at an offset, or nil.
 func (s *source) itemAt(c *cursor, offset uint64) []byte {
+	if c.backward && !c.holds(offset) {
+		s.stepBack(c, offset)
+	}
 	if !c.holds(offset) {
 		s.runs(c.series, offset, func(r run) bool {
 			c.run = r
@@ -79,6 +93,21 @@ func (s *source) itemAt(c *cursor, offset uint64) []byte {
 		return items[0]
 	}
 	return nil
+}
+
+// stepBack looks for an offset's run among the earlier ones. The store reads only forward, so it
+// guesses from the run it is leaving how far back to begin, and gives up if that proves too far.
+func (s *source) stepBack(c *cursor, offset uint64) {
+	if len(c.earlier) == 0 && len(c.items) > 0 {
+		reach, read := uint64(min(readBackItems, readBackBytes*len(c.items)/c.size)), 0
+		s.runs(c.series, offset-min(offset, reach), func(r run) bool {
+			c.earlier, read = append(c.earlier, r), read+r.size
+			return r.first+uint64(len(r.items)) <= offset && read < 4*readBackBytes
+		})
+	}
+	for n := len(c.earlier); n > 0 && !c.holds(offset); n-- {
+		c.run, c.earlier = c.earlier[n-1], c.earlier[:n-1]
+	}
 }
 
 // tail is the run that is being added to, which the store does not have until it is sealed.

@@ -120,7 +120,9 @@ type unwinding struct {
 
 func (c *change) unwind() *unwinding {
 	c.sealRuns()
-	return &unwinding{undoReader: c.undoReader(c.here), c: c, outbox: cursor{series: c.log(c.here)}}
+	u := &unwinding{undoReader: c.undoReader(c.here), c: c, outbox: cursor{series: c.log(c.here), backward: true}}
+	u.undo.backward = true
+	return u
 }
 
 // take returns an entry with its undo, and how many bytes that took. If it fails, so has the change.
@@ -149,5 +151,4 @@ func (u *unwinding) close() {
 		u.c.add(t, first+uint64(i), raw)
 	}
 	u.c.seal(t)
-	u.outbox.run = run{}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -143,6 +144,28 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 		before, _ := packing.Unpack(nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
 		if string(before) != fmt.Sprint(writes-2) {
 			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
+		}
+	}
+}
+
+// Going backward, the small writes make it guess that it can read far back at once.
+func TestLargeWritesAreUndoneAfterSmallOnes(t *testing.T) {
+	east, west := twins(t)
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 12 {
+		document := make([]byte, readBackBytes)
+		_, _ = random.Read(document)
+		east.put(fmt.Sprint(i), fmt.Sprintf(`"%x"`, document))
+	}
+	for i := range 20 {
+		east.put(fmt.Sprint(i), "1")
+	}
+	east.deliver(west, east.Account().Outbox.End-32)
+	west.takeOver()
+	east.rejoin(west)
+	for i := range 20 {
+		if got := east.get(fmt.Sprint(i)); got != "" {
+			t.Errorf("the undo left %d bytes in record %d", len(got), i)
 		}
 	}
 }
