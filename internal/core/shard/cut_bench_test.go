@@ -29,12 +29,13 @@ var share = flag.Float64("share", 1, "of a full-size node's tenants, traffic, me
 const (
 	nodeShards, nodeTenants, tenantRecords = 12, 10_000, 1500
 	nodeWrites                             = 3125 // a second, from each region
+	nodeReads                              = 12_500
 	nodeMemory, nodeDisk                   = 3 << 29, 8 << 30
 )
 
 // BenchmarkCutAndDrain takes one node's store through the peak, a 20-minute cut and its drain, with
 // no network, in simulated time, and on the real disk. For each phase it logs what an event cost,
-// with checkpoints and compactions, and the most disk that was used. Run it with -benchtime 1x -v.
+// with reads, checkpoints and compactions, and the most disk that was used. Run it with -benchtime 1x -v.
 func BenchmarkCutAndDrain(b *testing.B) {
 	for b.Loop() {
 		n := startNode(b)
@@ -138,27 +139,43 @@ func (n *node) load() {
 	}
 }
 
+func recordName(record int) string { return "order-" + strconv.Itoa(9e8-record) }
+
 func (n *node) put(record int) *pb.Op {
 	size := min(int(140*math.Exp(0.69*n.random.NormFloat64())), 20<<10)
-	return &pb.Op{Key: "order-" + strconv.Itoa(9e8-record), Value: n.noise[n.random.IntN(len(n.noise)/2):][:size+1]}
+	return &pb.Op{Key: recordName(record), Value: n.noise[n.random.IntN(len(n.noise)/2):][:size+1]}
 }
 
 // zipf draws from n, with an exponent of about one.
 func (n *node) zipf(of int) int { return int(math.Pow(2*float64(of)+1, n.random.Float64())-1) / 2 }
 
+func (n *node) popular(t *merchant) (record int) {
+	return t.oldest + (n.zipf(tenantRecords)*7919+tenantRecords-t.oldest%tenantRecords)%tenantRecords
+}
+
+func (n *node) read() {
+	from := n.tenants[n.random.IntN(2)]
+	t := from[n.zipf(len(from))]
+	request := &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: t.name, Key: recordName(n.popular(t))}}}
+	if n.random.IntN(50) == 0 {
+		request.Body = &pb.Request_List{List: &pb.ListRequest{Tenant: t.name, Limit: 20}}
+	}
+	if response, answer := n.shards[t.shard].Read(request); answer == Unfit {
+		n.b.Fatal(response)
+	}
+}
+
 // draw makes a write of the peak's mix.
 func (n *node) draw(from []*merchant) {
 	t := from[n.zipf(len(from))]
-	update := func() *pb.Op {
-		return n.put(t.oldest + (n.zipf(tenantRecords)*7919+tenantRecords-t.oldest%tenantRecords)%tenantRecords)
-	}
+	update := func() *pb.Op { return n.put(n.popular(t)) }
 	switch kind := n.random.IntN(20); {
 	case kind < 2:
 		t.end++
 		n.write(t, []*pb.Op{n.put(t.end - 1)})
 	case kind < 4:
 		t.oldest++
-		n.write(t, []*pb.Op{{Key: n.put(t.oldest - 1).Key}})
+		n.write(t, []*pb.Op{{Key: recordName(t.oldest - 1)}})
 	case kind < 5:
 		n.write(t, []*pb.Op{update(), update(), update(), update(), update()})
 	default:
@@ -217,14 +234,19 @@ func (n *node) phase(name string, length time.Duration, multiple int, delivered 
 	writes, due, most, making := n.writes, 0.0, int64(0), time.Duration(0)
 	var sent [nodeShards]uint64
 	for elapsed := stepTime; elapsed <= length; elapsed += stepTime {
-		began := time.Now()
-		for due += nodeWrites * *share * stepTime.Seconds(); due >= 1; due-- {
+		began, before := time.Now(), due
+		due += nodeWrites * *share * stepTime.Seconds()
+		rounds := int(due) - int(before)
+		for range rounds {
 			n.draw(n.tenants[0])
 			for range multiple {
 				n.draw(n.tenants[1])
 			}
 		}
 		making += time.Since(began)
+		for range rounds * nodeReads / nodeWrites {
+			n.read()
+		}
 		if elapsed%roundTrip == 0 {
 			for i, s := range n.shards {
 				s.Delivered(sent[i])
