@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
@@ -16,9 +17,10 @@ const (
 	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
 	windowBytes = 2 << 20
 	tailBytes   = 2 << 20
-	// A backlog starts with a small window, or a heal would have every stream read a whole one at once.
-	firstReachBytes = 2 * batchBytes
-	resendAfter     = 2 * time.Second
+	// fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
+	// stream read a whole one at once.
+	fetchBytes  = 4 * batchBytes
+	resendAfter = 2 * time.Second
 )
 
 // sender ships the outbox. It sends ahead of acknowledgements, and goes back when the twin reports a
@@ -88,7 +90,7 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		s.progressed = s.m.Now()
 	}
 	if !was {
-		s.reach = firstReachBytes
+		s.reach = fetchBytes
 	}
 	if s.delivered = end; !was || s.next <= end {
 		s.rewind(end + 1)
@@ -183,18 +185,21 @@ func (s *stream) ship() (batches []*shardpb.Batch) {
 			break
 		}
 		s.dropTail(len(s.tail) - int(a.Outbox.End+1-s.next))
-		n := 0
-		for size := 0; n < len(s.tail) && size < batchBytes; n++ {
-			size += len(s.tail[n])
-		}
-		batches = append(batches, s.launch(shard.NewBatch(a, s.next, append([][]byte(nil), s.tail[:n]...))))
-		s.dropTail(n)
+		b := s.launch(s.tail, 0)
+		batches = append(batches, b)
+		s.dropTail(len(b.Entries))
 	}
 	return batches
 }
 
-// launch counts a batch as in flight.
-func (s *stream) launch(b *shardpb.Batch) *shardpb.Batch {
+// launch makes a batch of the first of the entries that come next, and counts it as in flight.
+func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
+	n := 0
+	for size := 0; n < len(entries) && size < batchBytes; n++ {
+		size += len(entries[n])
+	}
+	b := shard.NewBatch(s.shard.Account(), s.next, slices.Clone(entries[:n]))
+	b.StrandedBy = strandedBy
 	if len(s.flights) == 0 {
 		s.progressed = s.m.Now()
 	}
@@ -204,7 +209,7 @@ func (s *stream) launch(b *shardpb.Batch) *shardpb.Batch {
 	return b
 }
 
-// fetch reads the next batch of a backlog from the store.
+// fetch reads more of a backlog from the store.
 func (s *stream) fetch() {
 	if s.fetching || s.flying >= s.reach {
 		return
@@ -212,13 +217,15 @@ func (s *stream) fetch() {
 	s.fetching = true
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
-	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, batchBytes) }, func() {
+	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
 		s.fetching = false
 		if batch == nil || !s.flowing() {
 			return
 		}
 		if attempt == s.attempt && first == s.next {
-			s.fetched = append(s.fetched, s.launch(batch))
+			for s.next-first < uint64(len(batch.Entries)) {
+				s.fetched = append(s.fetched, s.launch(batch.Entries[s.next-first:], batch.StrandedBy))
+			}
 		}
 		if s.peer.data.Kick(); s.behindTail() {
 			s.fetch()
