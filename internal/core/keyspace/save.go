@@ -3,8 +3,11 @@ package keyspace
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // A section is the keys that start with the same few bytes. A large layer is saved as a table for
@@ -15,6 +18,15 @@ const (
 	sectionBytes    = 4
 	largeLayerBytes = 1 << 20
 )
+
+// SpanPolicy has compactions end their tables with a section too. One that reached across a log
+// would keep the log's next table from the last level.
+func SpanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	end = make([]byte, sectionBytes)
+	copy(end, first)
+	binary.BigEndian.PutUint32(end, binary.BigEndian.Uint32(end)+1)
+	return pebble.SpanPolicy{}, end, nil
+}
 
 // Unsealed returns about how many bytes of memory the changes since the last Seal take.
 func (s *Space) Unsealed() int {

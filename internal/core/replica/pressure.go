@@ -14,8 +14,12 @@ type Pressure struct {
 	DiskFree, DiskTotal uint64
 }
 
-// strainedSublevels is how many overlapping files at the store's top level count as being behind.
-const strainedSublevels = 16
+// How many files may overlap at the store's top level. Each costs a read one more filter to look in,
+// and spares a rewrite of the level beneath.
+const (
+	usualSublevels    = 6  // before they are compacted
+	strainedSublevels = 16 // before the store counts as being behind
+)
 
 // Pressure is at most about a second old. Safe from any goroutine.
 func (h *Host) Pressure() Pressure {
@@ -39,7 +43,7 @@ func (h *Host) probeDisk() {
 		metrics := h.store.Metrics()
 		sublevels := int(metrics.Levels[0].Sublevels)
 		p.Strained = sublevels >= strainedSublevels
-		p.Debt = max(0, sublevels-strainedSublevels/4)
+		p.Debt = max(0, sublevels-usualSublevels)
 		f := h.folder
 		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil {
 			p.DiskFree, p.DiskTotal = usage.AvailBytes, usage.TotalBytes

@@ -50,18 +50,21 @@ func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) 
 
 func storeOptions(memoryBytes int64) *pebble.Options {
 	o := &pebble.Options{
-		FormatMajorVersion:    pebble.FormatValueSeparation,
-		CacheSize:             max(memoryBytes-2*int64(unsavedShare(memoryBytes)), 1<<20),
-		DisableWAL:            true,
-		L0CompactionThreshold: 4,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          max(memoryBytes-2*int64(unsavedShare(memoryBytes)), 1<<20),
+		DisableWAL:         true,
+		// Pebble counts a sublevel twice.
+		L0CompactionThreshold: 2 * usualSublevels,
 		// A write stall stops every group on the node. Pressure holds writers back long before.
-		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              max(4*int64(unsavedShare(memoryBytes)), 64<<20),
+		L0StopWritesThreshold: 1000,
+		// With this much, a store of 5 GB has one level between the first and the last, and not two.
+		LBaseMaxBytes:              max(8*int64(unsavedShare(memoryBytes)), 64<<20),
 		MaxOpenFiles:               4096,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Experimental.ReadSamplingMultiplier = -1 // reads never cause compactions
+	o.Experimental.SpanPolicyFunc = keyspace.SpanPolicy
 	for i := range o.Levels {
 		o.Levels[i].BlockSize = 4 << 10
 		o.Levels[i].IndexBlockSize = 124 << 10
