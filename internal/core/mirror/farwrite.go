@@ -32,17 +32,21 @@ func (mr *Mirror) Forward(id uint32, w FarWrite, done func(*pb.Response)) {
 		done(nil)
 		return
 	}
-	clock := &s.peer.clock
+	asked := s.peer
+	clock := &asked.clock
 	question := &mirrorpb.FarWrite{
 		Request: w.Request, Actor: w.Actor, Epoch: w.Epoch,
 		Life: clock.life, Expiry: int64(clock.atLeast(w.Deadline.Add(-commitAllowance))),
 	}
-	mr.far.Ask(s.peer.address, question, w.Deadline, func(answer *mirrorpb.FarAnswer) {
-		if answer == nil {
+	mr.far.Ask(asked.address, question, w.Deadline, func(answer *mirrorpb.FarAnswer) {
+		switch {
+		case answer == nil:
 			done(pb.Unknownf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and did not answer; retry with the same idempotency key", mr.region.Other().Name()).Response())
-			return
+		case answer.Response == nil && s.peer != asked && mr.m.Now() < w.Deadline.Add(-commitAllowance):
+			mr.Forward(id, w, done) // the twin has handed over meanwhile
+		default:
+			done(answer.Response)
 		}
-		done(answer.Response)
 	})
 }
 

@@ -51,6 +51,8 @@ type Mirror struct {
 	admission *admission.Control
 	// ServeFar carries out the writes that the other region forwards.
 	ServeFar func(w FarWrite, answer func(*pb.Response))
+	// Met tells that a shard has just become Linked.
+	Met func(shard uint32)
 
 	copies  int       // of shards, on this node
 	streams []*stream // by shard number

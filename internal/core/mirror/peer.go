@@ -61,6 +61,9 @@ func (p *peer) sendHellos() {
 func (p *peer) sendData() {
 	envelope, size := &mirrorpb.Envelope{}, 0
 	for _, s := range p.streams {
+		if !s.introduced {
+			s.introduced, envelope.Hellos = true, append(envelope.Hellos, s.hello(true))
+		}
 		beat := s.beat()
 		beat.Batches = s.ship()
 		envelope.Beats = append(envelope.Beats, beat)

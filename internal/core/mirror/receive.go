@@ -40,14 +40,25 @@ type receiver struct {
 	lag          lag
 }
 
-// watch follows the end of the twin's log. What it wrote during a silence is backlog.
+// watch follows the end of the twin's log. What it wrote during a silence is backlog, unless it is little.
 func (s *stream) watch(h heartbeat) {
 	switch {
 	case h.sent.Sub(s.seen.sent) > searchAfter:
 		s.fresh, s.seen = 0, h
+		if end := s.shard.Account().Inbox.End; end <= h.end && h.end <= end+shortBacklog {
+			s.fresh = h.end - end
+		}
 	case h.end >= s.seen.end:
 		s.fresh, s.seen = min(s.fresh+h.end-s.seen.end, mostFresh), h
 	}
+}
+
+// expected returns the offset at which the next batch must start.
+func (s *stream) expected() uint64 {
+	if s.proposals+len(s.held) > 0 {
+		return s.accepted + 1
+	}
+	return s.shard.Account().Inbox.End + 1
 }
 
 func (s *stream) accept(b *mirrorpb.Beat) {
@@ -55,10 +66,7 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 		if s.ended || s.shard.Account().Halted {
 			return
 		}
-		expected := s.shard.Account().Inbox.End + 1
-		if s.proposals+len(s.held) > 0 {
-			expected = s.accepted + 1
-		}
+		expected := s.expected()
 		if batch.First != expected || s.heldSize > heldBytes {
 			s.gap = &mirrorpb.Gap{Attempt: b.Attempt, Expected: expected}
 			s.peer.data.Kick()

@@ -19,8 +19,10 @@ const (
 	tailBytes   = 2 << 20
 	// fetchBytes of a backlog are read at a time. Its window starts there, or a heal would have every
 	// stream read a whole one at once.
-	fetchBytes  = 4 * batchBytes
-	resendAfter = 2 * time.Second
+	fetchBytes = 4 * batchBytes
+	// shortBacklog is the entries that a change of leader may leave. They are sent and taken like new ones.
+	shortBacklog = 1024
+	resendAfter  = 2 * time.Second
 )
 
 // sender ships the outbox. It sends ahead of acknowledgements, and goes back when the twin reports a
@@ -90,7 +92,10 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		s.progressed = s.m.Now()
 	}
 	if !was {
-		s.reach = fetchBytes
+		if s.reach = fetchBytes; a.Outbox.End-end <= shortBacklog {
+			s.reach = windowBytes
+		}
+		s.mirror.Met(s.shard.ID)
 	}
 	if s.delivered = end; !was || s.next <= end {
 		s.rewind(end + 1)

@@ -32,6 +32,8 @@ type stream struct {
 	twinRaftTerm    uint64
 	twinIncarnation uint64
 	twinEnd         uint64
+	// introduced says that a hello has gone by the lane that data takes. A twin ignores a stranger's data.
+	introduced bool
 	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
 	agreed  bool
 	meeting bool
@@ -83,7 +85,7 @@ func (s *stream) attach(p *peer) {
 	if s.peer != nil {
 		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
 	}
-	if s.peer = p; p != nil {
+	if s.peer, s.introduced = p, false; p != nil {
 		p.streams = append(p.streams, s)
 	}
 }
@@ -149,7 +151,9 @@ func (s *stream) greet() {
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
-	return &mirrorpb.Hello{Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply}
+	return &mirrorpb.Hello{
+		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
+	}
 }
 
 func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
@@ -176,7 +180,12 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},
 			func(shard.Result) { s.meeting = false })
 	}
+	met := s.agreed
 	s.hearInbox(twin.Term, twin.Readable(), twin.Inbox.Head().Incarnation, twin.Inbox.End)
+	if !met && s.agreed && h.Expected <= a.Outbox.End+1 {
+		// It is still committing what the last leader sent. Should that fail, it reports a gap.
+		s.next = max(s.next, h.Expected)
+	}
 }
 
 func (s *stream) beat() *mirrorpb.Beat {

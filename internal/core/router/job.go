@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// retryPause is how long a job waits before it looks again.
-	retryPause = 10 * time.Millisecond
 	// hopPatience is how long one node is given before a request that is safe to repeat goes to another.
 	hopPatience = 700 * time.Millisecond
 	readWait    = 2 * time.Second
@@ -166,13 +164,6 @@ func (r *Router) advance(j *job) {
 	}
 }
 
-// later looks again after a pause, and gives the reason if time runs out first.
-func (r *Router) later(j *job, why *pb.Error) {
-	j.fallback = why.Response()
-	j.hops++
-	r.deadlines.At(r.m.Now().Add(retryPause), func() { r.advance(j) })
-}
-
 func (r *Router) expire(j *job) {
 	switch {
 	case j.Question == nil:
@@ -226,10 +217,10 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	}
 	to, ok := r.nextHop(j, local)
 	if j.hops++; !ok {
-		r.deadlines.At(r.m.Now().Add(retryPause), func() { r.advance(j) })
+		r.pause(j)
 		return
 	}
-	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, a) }
+	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
 	deadline := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
 		r.askInTime(to, j.Question, deadline, passed)
@@ -251,7 +242,7 @@ func (j *job) hopDeadline(now machine.Instant) machine.Instant {
 	}
 }
 
-func (r *Router) passed(j *job, a *routerpb.Answer) {
+func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	if j.Question == nil {
 		return
 	}
@@ -269,9 +260,20 @@ func (r *Router) passed(j *job, a *routerpb.Answer) {
 		r.advance(j)
 	case a.Declined:
 		j.fallback = a.Response
-		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.advance(j) })
+		r.declined(j, to)
 	default:
 		r.finish(j, a)
+	}
+}
+
+// declined finds a job another node. A copy here says who leads now, or will be the first to hear.
+func (r *Router) declined(j *job, by machine.Peer) {
+	if j.Group == uint32(replica.DirectoryGroup) || !j.changes() || r.shards[j.Group].Load() == nil {
+		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.advance(j) })
+	} else if leader, known := r.Directory.Resolve(r.leaders[j.Group]); known && leader != by {
+		r.advance(j)
+	} else {
+		r.pause(j)
 	}
 }
 

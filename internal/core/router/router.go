@@ -52,6 +52,7 @@ type Router struct {
 	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
 	unled     []machine.Instant             // by shard, since when its copy here has known no leader; zero if it knows one
 	early     map[uint32][]*job             // reads that wait for an entry, by shard
+	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	clocks    map[machine.Peer]nearClock
 	deadlines *machine.Deadlines
@@ -66,10 +67,10 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
 		unled: make([]machine.Instant, shards), early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
 	}
-	r.clocks = map[machine.Peer]nearClock{}
+	r.clocks, r.pauses = map[machine.Peer]nearClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
-	r.Mirror.ServeFar = r.serveFar
+	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
 	return r
 }
 
@@ -94,6 +95,7 @@ func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
 func (r *Router) Changed(s *shard.Shard) {
 	r.Mirror.Changed(s)
 	r.wake(s)
+	r.resume(s.ID)
 	// What was passed to a leader that has fallen silent need not wait out its time there.
 	was := r.leaders[s.ID]
 	r.leaders[s.ID] = s.Status().Leader

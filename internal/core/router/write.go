@@ -15,6 +15,8 @@ import (
 const (
 	// fencePatience is how long a write waits for a lease or a link that may be a moment away.
 	fencePatience = 500 * time.Millisecond
+	// officePatience is how long it waits at a leader that is elected and has yet to commit its first entry.
+	officePatience = 100 * time.Millisecond
 	// A planned move pauses its tenants until the target has the shard's whole backlog.
 	longestMoveBacklog = 10_000
 )
@@ -22,6 +24,10 @@ const (
 // write takes a write or a move to the shard's leader, and there decides where it goes.
 func (r *Router) write(j *job) {
 	s := r.shards[j.Group].Load()
+	if s != nil && !s.Status().Leading && s.Status().Leader == r.m.Self().Name && r.m.Now().Sub(j.began) < officePatience {
+		r.later(j, errNotHere(j).GetError())
+		return
+	}
 	if s == nil || !s.Status().Leading {
 		r.pass(j, s, errNotHere(j))
 		return

@@ -127,8 +127,10 @@ type Hello struct {
 	RaftTerm uint64                 `protobuf:"varint,2,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	Account  *ownership.Account     `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	// The receiver's incarnation, as last heard.
-	Echo          uint64 `protobuf:"fixed64,4,opt,name=echo,proto3" json:"echo,omitempty"`
-	IsReply       bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	Echo    uint64 `protobuf:"fixed64,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	IsReply bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// The offset that it would accept next. That is past its inbox while batches are on their way there.
+	Expected      uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Hello) GetIsReply() bool {
 		return x.IsReply
 	}
 	return false
+}
+
+func (x *Hello) GetExpected() uint64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
 }
 
 // Beat is a shard's heartbeat, acknowledgement and data.
@@ -631,13 +640,14 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\"\xa0\x01\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\"\xbc\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
 	"\aaccount\x18\x03 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
-	"\bis_reply\x18\x05 \x01(\bR\aisReply\"\xba\x02\n" +
+	"\bis_reply\x18\x05 \x01(\bR\aisReply\x12\x1a\n" +
+	"\bexpected\x18\x06 \x01(\x04R\bexpected\"\xba\x02\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

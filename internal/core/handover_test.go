@@ -1,0 +1,92 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// slowest is the longest that each kind of request has taken.
+type slowest map[string]time.Duration
+
+// trade writes both regions' tenants through every node, and reads each write in the other region.
+func (c *cluster) trade(lasts time.Duration) slowest {
+	worst := slowest{}
+	timed := func(kind string, n *node, request *pb.Request, then func(*pb.Response)) {
+		began := c.Now()
+		n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
+			if r.GetError() != nil {
+				c.Errorf("%s: %v", kind, r)
+			}
+			worst[kind] = max(worst[kind], c.Now()-began)
+			then(r)
+		})
+	}
+	for i, end := 0, c.Now()+lasts; c.Now() < end; i++ {
+		for _, owner := range []pb.Region{east, west} {
+			here, there := c.nodes[owner][i%3], c.nodes[owner.Other()][i%3]
+			timed("a far write", there, put(owner.Name(), "far", fmt.Sprint(i), ""), func(*pb.Response) {})
+			timed("a write", here, put(owner.Name(), "near", noise(i, 1500), ""), func(r *pb.Response) {
+				timed("a far read of it", there, get(owner.Name(), "near", r.GetCommit().GetToken()), func(*pb.Response) {})
+			})
+		}
+		c.Run(2 * time.Millisecond)
+	}
+	c.Run(2 * time.Second)
+	return worst
+}
+
+// The clock is simulated, so these times count round trips and timers, and nothing else.
+func TestAPlannedHandoverCostsOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	// With quick disks the twin's data overtakes its greeting. With slow ones it is still committing the old leader's.
+	for _, slowness := range []time.Duration{100 * time.Microsecond, 15 * time.Millisecond} {
+		t.Run(slowness.String(), func(t *testing.T) {
+			c := newSteadyCluster(t)
+			for _, n := range c.nodes[west] {
+				n.machine.Slowness = slowness
+			}
+			c.slowGreetings()
+			c.handOverBackAndForth()
+		})
+	}
+}
+
+// slowGreetings holds up the lane that West's greetings take, by a few milliseconds.
+func (c *cluster) slowGreetings() {
+	usual, extra := c.Delay, time.Duration(0)
+	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		if extra = 0; topic == machine.TopicMirrorBeat && from.Site == machine.West {
+			extra = 4 * time.Millisecond
+		}
+	}
+	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + extra }
+}
+
+func (c *cluster) handOverBackAndForth() {
+	const roundTrip, election = 74 * time.Millisecond, 20 * time.Millisecond
+	usual := c.trade(time.Second)
+	leader, twin := c.leader(east, 0), c.leader(west, 0)
+	bystander := c.nodes[west][0]
+	if bystander == twin {
+		bystander = c.nodes[west][1]
+	}
+	for i := range 4 {
+		// It has no use for that link, but it hands over for it, and takes the shard back after.
+		if c.heal(); i%2 == 0 {
+			c.Blocked = func(from, to machine.Peer) bool { return from == leader.peer && to == bystander.peer }
+		}
+		c.Run(1500 * time.Millisecond)
+		before := c.leader(east, 0)
+		worst := c.trade(3*time.Second + time.Duration(i)*7*time.Millisecond)
+		equal(c, "that the leader changed", c.leader(east, 0) != before, true)
+		for kind, extra := range (slowest{"a write": election, "a far write": election + roundTrip, "a far read of it": election + roundTrip}) {
+			if worst[kind] > usual[kind]+extra {
+				c.Errorf("%s took %v, and usually at most %v", kind, worst[kind], usual[kind])
+			}
+		}
+	}
+}
