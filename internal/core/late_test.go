@@ -47,6 +47,17 @@ func TestAWriteThatIsHeldUpInItsRegionIsNotAppliedLater(t *testing.T) {
 	}
 }
 
+func TestAWriteThatWaitedForAFrozenLoopIsNotApplied(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", west)
+	_, others := c.leaderOf(east, "acme")
+	others[0].machine.Pause()
+	c.After(10*time.Second, others[0].machine.Resume)
+	equal(c, "the answer", c.doAt(others[0], put("acme", "a", "1", "")).GetError().GetCode(), pb.Code_CODE_UNAVAILABLE)
+	c.converge()
+	equal(c, "seq", c.tenant(west, "acme").Seq, 0)
+}
+
 func TestAnOrderThatIsHeldUpInItsRegionIsNotCarriedOutLater(t *testing.T) {
 	for i := range 3 { // two of them do not lead the directory
 		t.Run("", func(t *testing.T) {

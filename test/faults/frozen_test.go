@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
 
@@ -31,4 +33,39 @@ func TestAFrozenNodeDropsWritesWhoseCallersGaveUp(t *testing.T) {
 	if got := c.Do("west-0", http.MethodGet, record, ""); got.Code() != "not_found" {
 		t.Fatalf("the abandoned write was applied: %d %s", got.Status, got.Body)
 	}
+}
+
+func TestAFrozenNodeDropsWritesThatWaitedInAStream(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{})
+	c.Must(c.Do("west-0", http.MethodPut, "/v1/tenants/acme", `{"home": "west"}`).OK())
+	inEast := c.Client().In(east)
+	write := func(key string) client.Result {
+		commit := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{put(key, `{}`)}}
+		ended := make(chan client.Result, 1)
+		inEast.Send(client.Call{
+			Request: &pb.Request{Body: &pb.Request_Commit{Commit: commit}}, Once: true, Timeout: 2 * time.Second,
+			Done: func(r client.Result) { ended <- r },
+		})
+		return <-ended
+	}
+	writes := func() error {
+		if refusal := write("other").Err; refusal != nil {
+			return refusal
+		}
+		return nil
+	}
+	for range 5 { // by which time the client has its routes, and a stream to the leader
+		harness.Eventually(t, "a write through East", writes)
+	}
+	c.Must(c.Pause("east"))
+	if result := write("order"); !result.Err.GetOutcomeUnknown() {
+		t.Fatalf("a write to a frozen node ended as %v", result)
+	}
+	c.Must(c.Resume("east"))
+	time.Sleep(4 * time.Second) // longer than a write may live
+	if got := c.Do("west-0", http.MethodGet, "/v1/tenants/acme/records/order", ""); got.Code() != "not_found" {
+		t.Fatalf("the abandoned write was applied: %d %s", got.Status, got.Body)
+	}
+	harness.Eventually(t, "a write on a new stream", writes)
 }

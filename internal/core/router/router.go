@@ -19,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -162,13 +163,21 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	if len(requests) == 0 {
 		return
 	}
+	posted := r.m.Now()
 	r.m.Post(func() {
+		// A request's time runs from here, so what waited for a frozen loop would look new.
+		late := r.m.Now().Sub(posted) >= limits.WriteWait
 		for _, request := range requests {
 			id := request.Id
-			r.Do(actor, request, func(response *pb.Response) {
+			answer := func(response *pb.Response) {
 				response.Id = id
 				reply(response)
-			})
+			}
+			if late && request.Writes() {
+				answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %s stood still for longer than a write may wait; try again", r.m.Self().Name).Response())
+			} else {
+				r.Do(actor, request, answer)
+			}
 		}
 	})
 }

@@ -21,6 +21,7 @@ type exchange struct {
 	stream grpc.ServerStream
 	ctx    context.Context
 	end    context.CancelCauseFunc
+	spell  *spell // in which it began
 
 	wake  chan struct{} // the queue has something
 	flush chan struct{} // send it without waiting for the gap
@@ -38,11 +39,16 @@ type exchange struct {
 }
 
 func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
+	if s.thaw.abandoned(stream.Context()) {
+		return stream.Context().Err()
+	}
 	s.meter.streams.Inc()
 	defer s.meter.streams.Dec()
 	e := &exchange{server: s, stream: stream, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	e.ctx, e.end = context.WithCancelCause(stream.Context())
+	e.spell = s.thaw.spell.Load()
 	defer context.AfterFunc(s.draining, e.close)()
+	defer context.AfterFunc(e.spell, func() { e.end(statusOf(errFrozen())) })()
 	// Only this function's return unblocks a call on the stream, so it makes none itself.
 	go e.receive()
 	go e.send()
@@ -164,7 +170,7 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) {
 		return
 	}
 	e.server.batches <- func() {
-		e.server.config.Backend.Submit(caller.Name, requests, func(response *pb.Response) {
+		e.submit(caller, requests, func(response *pb.Response) {
 			p := &passes[response.Id]
 			e.reply(p.id, &p.pass, response)
 		})
@@ -173,6 +179,23 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) {
 		}
 		e.worked()
 	}
+}
+
+// submit starts requests, unless they may have waited through a freeze.
+func (e *exchange) submit(caller *pb.Credential, requests []*pb.Request, reply func(*pb.Response)) {
+	if !e.server.thaw.over(e.spell) {
+		e.server.config.Backend.Submit(caller.Name, requests, reply)
+		return
+	}
+	for _, request := range requests {
+		refusal := errFrozen().Response()
+		refusal.Id = request.Id
+		reply(refusal)
+	}
+}
+
+func errFrozen() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
 }
 
 func signal(c chan struct{}) {

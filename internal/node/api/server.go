@@ -84,7 +84,7 @@ func New(config Config) *Server {
 		stopped: make(chan struct{}),
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
-	go s.thaw.watch(s.draining)
+	s.thaw.start(s.draining)
 	s.meter = newMeter(config.Registry, &s.gates)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue

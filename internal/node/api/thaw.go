@@ -20,23 +20,48 @@ const (
 
 // thaw notices that the process was frozen. Requests then wait in its sockets for any length of time,
 // and look new. One whose caller gave up long ago would be a queued write.
-type thaw struct{ alive, thawed atomic.Int64 }
+//
+// A call of its own ends when its caller gives up, which shows within a moment. A stream stays open,
+// and nothing in it tells the old requests from the new. So no stream outlives a freeze.
+type thaw struct {
+	alive, thawed atomic.Int64
+	spell         atomic.Pointer[spell]
+}
 
-func (t *thaw) watch(ctx context.Context) {
-	for ctx.Err() == nil {
-		now := clock.Now()
-		if t.frozen(now) {
-			t.thawed.Store(int64(now))
+// spell is a time for which the process has run without a freeze. It is cancelled after the next.
+type spell struct {
+	context.Context
+	end context.CancelFunc
+}
+
+func newSpell() *spell {
+	ctx, end := context.WithCancel(context.Background())
+	return &spell{ctx, end}
+}
+
+func (t *thaw) start(ctx context.Context) {
+	t.spell.Store(newSpell())
+	t.alive.Store(int64(clock.Now()))
+	go func() {
+		for clock.Sleep(ctx, alivePeriod) {
+			now := clock.Now()
+			if t.frozen(now) {
+				t.thawed.Store(int64(now))
+				t.spell.Swap(newSpell()).end()
+			}
+			t.alive.Store(int64(now))
 		}
-		t.alive.Store(int64(now))
-		clock.Sleep(ctx, alivePeriod)
-	}
+		t.alive.Store(0)
+	}()
 }
 
 func (t *thaw) frozen(now machine.Instant) bool {
 	alive := machine.Instant(t.alive.Load())
 	return alive != 0 && now.Sub(alive) > frozenAfter
 }
+
+// over reports whether a spell has ended, even if the watch has not yet woken to say so.
+func (t *thaw) over(s *spell) bool { return t.frozen(clock.Now()) || s.Err() != nil }
 
 // abandoned reports whether a call's caller has hung up. Just after a freeze it gives that time to show.
 func (t *thaw) abandoned(call context.Context) bool {
