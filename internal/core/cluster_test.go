@@ -86,6 +86,7 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *vfs.MemFS) {
 		config.Founders = append(config.Founders, n.name+"="+n.peer.Address)
 		config.Far = append(config.Far, c.nodes[region.Other()][i].peer.Address)
 	}
+	config.Traffic = func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: n.name} }
 	var err error
 	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
 	if n.core, err = core.Start(n.machine, config); err != nil {

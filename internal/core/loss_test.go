@@ -64,7 +64,7 @@ func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 			c.kill(whole)
 			c.restartWith(wiped, nil)
 			c.Run(10 * time.Second)
-			c.must(wiped, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "region", AcceptRisk: true}}})
+			c.must(wiped, vouch("region"))
 			c.must(wiped, confirmDown(whole))
 			c.Run(10 * time.Second)
 

@@ -54,6 +54,7 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 6 d [] ["unwanted"] [] STRANDED_STATE_DISCARDED
 `)
 	equal(c, "stranded writes", c.takeovers(east)[0].StrandedWrites, 5)
+	equal(c, "the ledger by state", c.ledgerByState(east), [4]int{0, 2, 1, 2})
 
 	c.must(west, failback(east))
 	c.awaitOwner("acme", east)
@@ -63,6 +64,20 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 		equal(c, "the current epoch", c.expect(pb.Code_CODE_STALE_EPOCH, region, stale).GetError().Epoch, 3)
 	}
 	equal(c, "the next seq", c.must(east, put("acme", "a", "1", "")).GetCommit().Seq, 6)
+
+	c.converge()
+	c.restartWith(east, nil)
+	c.converge()
+	equal(c, "the ledger by state, after a re-seed", c.ledgerByState(east), [4]int{0, 2, 1, 2})
+}
+
+// ledgerByState counts the open, replayed, discarded and superseded items.
+func (c *cluster) ledgerByState(region pb.Region) (counts [4]int) {
+	for i := range counts {
+		list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN + pb.StrandedState(i)}
+		counts[i] = len(c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).GetListStranded().Items)
+	}
+	return counts
 }
 
 func TestARetryFindsItsItemOnCopiesThatDidNotFileIt(t *testing.T) {

@@ -15,10 +15,13 @@ const leaderWait = 4 * time.Second
 func (r *Router) order(j *job) {
 	if late := r.m.Now().Sub(j.began) > leaderWait; late || !r.Directory.Status().Leading {
 		why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s has no leader just now; try again, and see `homeport status`", r.region.Name())
-		if late {
-			r.refuse(j, why)
-		} else {
+		switch {
+		case !late:
 			r.pass(j, nil, why.Response())
+		case j.GetRequest().GetVouch() != nil:
+			r.refuse(j, r.errCannotRecord())
+		default:
+			r.refuse(j, why)
 		}
 		return
 	}
@@ -37,6 +40,12 @@ func (r *Router) order(j *job) {
 	default:
 		r.Directory.Do(j.Actor, request, reply)
 	}
+}
+
+// errCannotRecord tells an operator who is on the last resort what comes before it.
+func (r *Router) errCannotRecord() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "the directory of %s has no leader to record your word. Start its missing nodes, on empty disks if need be, "+
+		"or, if most of them are up, vouch for their disks; then vouch for the region", r.region.Name())
 }
 
 func done() *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}} }

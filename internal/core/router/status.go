@@ -25,7 +25,7 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 				addShard(status, report, q.Shards)
 			}
 		}
-		status.State = r.state(standing, states)
+		status.State = r.state(standing, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
@@ -74,15 +74,21 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 }
 
 // state sums a region up in a word, from how many shards are in each state. No copy is ready of those with none.
-func (r *Router) state(standing lease.Standing, shards map[string]int) string {
+func (r *Router) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case !r.Lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.shards):
+	case !r.Lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.shards) || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"
 	}
+}
+
+// mostlyLost reports whether the region has lost most of its machines, and its shards with them. Shards
+// alone would not tell: they have no leader for a moment after any death.
+func (r *Router) mostlyLost(status *pb.StatusResponse) bool {
+	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.Directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
 }
 
 func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {

@@ -64,7 +64,7 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		c.enactWrite(origin, offset, e)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
-			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTenants(e.Handovers), UnixMs: e.UnixMs,
+			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs,
 		})
 		c.recordLoss(e)
 		c.restated = true

@@ -130,3 +130,17 @@ func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
 		t.Fatalf("a write got seq %d, and its repeat a day later %d", first, again)
 	}
 }
+
+func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
+	l := startLone(t, pb.East)
+	// Any scan of the ledger meets this, and stops the node.
+	damage := l.group.Store().Batch()
+	damage.Set(l.keys.item([]byte("acme")), []byte{0xff})
+	damage.Commit()
+	for _, state := range []pb.StrandedState{open, replayed, discarded, superseded} {
+		response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{State: state}}})
+		if response.GetListStranded() == nil {
+			t.Errorf("a list of %v was answered %v", state, response)
+		}
+	}
+}

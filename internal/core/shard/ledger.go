@@ -151,9 +151,21 @@ func (c *change) restate(name []byte, state pb.StrandedState, actor string, unix
 	if state == open {
 		c.state.StrandedOpen++
 	}
+	c.state.StrandedStates |= 1 << state
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, actor, unixMs
 	c.set(c.item(name), codec.Encode(item))
 	c.restated = true
+}
+
+// mayList reports whether the ledger may have an item in a state, so that it is worth a scan.
+func (v *view) mayList(state pb.StrandedState) bool {
+	switch state {
+	case replayed, discarded, superseded:
+		return v.strandedStates&(1<<state) != 0
+	case open:
+		return v.strandedOpen > 0
+	}
+	return true
 }
 
 // describeItem shows an item beside its records as they are now.

@@ -45,7 +45,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 		}
 		start = r.item(name)
 	}
-	if q.State == open && r.view.strandedOpen == 0 {
+	if !r.view.mayList(q.State) {
 		end = start
 	}
 	list, p, scanned := &pb.ListStrandedResponse{}, newPage(q.Limit), 0

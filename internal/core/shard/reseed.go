@@ -176,7 +176,7 @@ func (c *change) wipe() {
 	c.deleteRange(c.keys, past(c.keys))
 	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
 	state.Dictionary, state.SentDictionaries = 0, nil
-	state.Common, state.InboxCommon, state.StrandedOpen = 0, 0, 0
+	state.Common, state.InboxCommon, state.StrandedOpen, state.StrandedStates = 0, 0, 0, 0
 	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
 	c.shard.sieve, c.shard.filed = &sieve{}, &sieve{}
 	c.reloadTenants()
@@ -202,7 +202,8 @@ func (c *change) adopt(ruler *shardpb.State) {
 	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
 	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
 	c.confirm()
-	state.StrandedOpen, state.Takeovers, state.ReceiptGeneration = ruler.StrandedOpen, ruler.Takeovers, ruler.ReceiptGeneration
+	state.StrandedOpen, state.StrandedStates = ruler.StrandedOpen, ruler.StrandedStates
+	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm, state.NextPiece = state.AgeMs, nil, nil, "", 0
 	c.reloadTenants()
 	loss := state.Loss

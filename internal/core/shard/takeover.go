@@ -106,6 +106,12 @@ func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindo
 	c.append(e)
 }
 
+// countTaken counts the tenants that a takeover took from the other region, and not those of its own
+// whose epochs it only raised.
+func countTaken(handovers []*shardpb.Handover) uint64 {
+	return countTenants(slices.DeleteFunc(slices.Clone(handovers), func(h *shardpb.Handover) bool { return h.WasOwner == h.Owner }))
+}
+
 // missedTerms counts the directory's terms between the last takeover that was applied here and a new one.
 func (c *change) missedTerms(term ownership.Term) uint64 {
 	last := ownership.FirstTerm

@@ -8,6 +8,7 @@ type view struct {
 	ready, leading bool
 	takeovers      []*takeoverRecord
 	strandedOpen   uint64
+	strandedStates uint32
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -25,7 +26,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	v := *was
 	if a := s.Account(); restated {
 		state := s.state.CloneVT()
-		v.Account, v.takeovers, v.strandedOpen = state.Account, state.Takeovers, state.StrandedOpen
+		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.ready, v.leading = s.status.Ready, s.status.Leading
 	} else {
 		v.Account = &ownership.Account{

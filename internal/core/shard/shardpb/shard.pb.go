@@ -1752,7 +1752,9 @@ type State struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Account      *ownership.Account     `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	StrandedOpen uint64                 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
-	Takeovers    []*TakeoverRecord      `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// A bit for each state that an item of the ledger has been put in.
+	StrandedStates uint32            `protobuf:"varint,40,opt,name=stranded_states,json=strandedStates,proto3" json:"stranded_states,omitempty"`
+	Takeovers      []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// The latest orders that were carried out.
 	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	// Why it is halted.
@@ -1827,6 +1829,13 @@ func (x *State) GetAccount() *ownership.Account {
 func (x *State) GetStrandedOpen() uint64 {
 	if x != nil {
 		return x.StrandedOpen
+	}
+	return 0
+}
+
+func (x *State) GetStrandedStates() uint32 {
+	if x != nil {
+		return x.StrandedStates
 	}
 	return 0
 }
@@ -2314,10 +2323,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xca\x06\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf3\x06\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
-	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12<\n" +
+	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
+	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x12\x15\n" +

@@ -661,6 +661,7 @@ func (m *State) CloneVT() *State {
 	}
 	r := new(State)
 	r.StrandedOpen = m.StrandedOpen
+	r.StrandedStates = m.StrandedStates
 	r.Alarm = m.Alarm
 	r.AgeMs = m.AgeMs
 	r.ReceiptGeneration = m.ReceiptGeneration
@@ -2399,6 +2400,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StrandedStates != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedStates))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SentDictionaries) > 0 {
 		for iNdEx := len(m.SentDictionaries) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -3580,6 +3588,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if len(m.SentDictionaries) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SentDictionaries)*4)) + len(m.SentDictionaries)*4
+	}
+	if m.StrandedStates != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedStates))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7772,6 +7783,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentDictionaries", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedStates", wireType)
+			}
+			m.StrandedStates = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -12358,6 +12388,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentDictionaries", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedStates", wireType)
+			}
+			m.StrandedStates = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
