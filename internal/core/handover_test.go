@@ -90,3 +90,17 @@ func (c *cluster) handOverBackAndForth() {
 		}
 	}
 }
+
+func TestNodesThatSlowDownTogetherKeepTheirShards(t *testing.T) {
+	c := newSteadyCluster(t)
+	c.keepsItsLeaders(func() {
+		for range 4 {
+			for _, slowness := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
+				for _, n := range c.nodes[east] {
+					n.machine.Slowness = slowness
+				}
+				c.stream(east, "east", 2100*time.Millisecond, func(*node, *pb.Response) {})
+			}
+		}
+	})
+}

@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Machines that are meant to be alike are not, and one that is three times slower than its cell
 // makes the whole cluster's slowest percent. A commit can do without a slow follower but not without
@@ -32,7 +35,9 @@ func (t *turnaround) add(d time.Duration) { t.sum, t.syncs = t.sum+d, t.syncs+1 
 func (t *turnaround) endPeriod() {
 	mean := time.Duration(0)
 	if t.syncs >= fewestSyncs {
-		mean = (3*t.mean + t.sum/time.Duration(t.syncs)) / 4
+		// It starts from the first period's, or a node too slow for many syncs would look fast after each lull.
+		latest := t.sum / time.Duration(t.syncs)
+		mean = (3*cmp.Or(t.mean, latest) + latest) / 4
 	}
 	*t = turnaround{mean: mean}
 }
