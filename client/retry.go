@@ -77,6 +77,9 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
 	case pb.Code_CODE_UNAVAILABLE:
 		k.region.doubtRoutes()
+		if k.misses == 0 {
+			pause = shortestPause // its age says only how long one node kept it, and there are others
+		}
 		if k.misses++; k.misses%attemptsPerRegion != 0 {
 			other = nil
 		}

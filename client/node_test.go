@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
+	closed, cancel := context.WithCancel(t.Context())
+	cancel() // so that a call that is taken back ends, and goes nowhere
+	c, now := &cluster{ctx: closed}, time.Now()
+	for writes, want := range map[bool]int{false: ticksToAvoid, true: ticksToRetry} {
+		n, ticks, left := newNode(newRegion(c, pb.East, nil), "silent"), 0, false
+		k := &call{
+			cluster: c, region: n.region, tenant: "acme", traits: traits{writes: writes, repeatable: true}, attempts: 1,
+			started: now, deadline: now.Add(time.Hour), done: func(Result) { left = true },
+		}
+		n.sent[1] = k
+		n.owed.Add(1)
+		for ; !left && ticks < ticksToRedial; ticks++ {
+			n.sweep(now)
+		}
+		pause, _ := k.plan(pb.Code_CODE_UNAVAILABLE, now.Add(time.Duration(ticks)*tick))
+		if ticks != want || pause > 2*shortestPause {
+			t.Errorf("a call (a write: %t) left after %d ticks, and then paused for %v", writes, ticks, pause)
+		}
+	}
+}
