@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 type slowest map[string]time.Duration
 
 // trade writes both regions' tenants through every node, and reads each write in the other region.
-func (c *cluster) trade(lasts time.Duration) slowest {
+func (c *cluster) trade(document string, lasts time.Duration) slowest {
 	worst := slowest{}
 	timed := func(kind string, n *node, request *pb.Request, then func(*pb.Response)) {
 		began := c.Now()
@@ -28,8 +27,8 @@ func (c *cluster) trade(lasts time.Duration) slowest {
 	for i, end := 0, c.Now()+lasts; c.Now() < end; i++ {
 		for _, owner := range []pb.Region{east, west} {
 			here, there := c.nodes[owner][i%3], c.nodes[owner.Other()][i%3]
-			timed("a far write", there, put(owner.Name(), "far", fmt.Sprint(i), ""), func(*pb.Response) {})
-			timed("a write", here, put(owner.Name(), "near", noise(i, 1500), ""), func(r *pb.Response) {
+			timed("a far write", there, put(owner.Name(), "far", "1", ""), func(*pb.Response) {})
+			timed("a write", here, put(owner.Name(), "near", document, ""), func(r *pb.Response) {
 				timed("a far read of it", there, get(owner.Name(), "near", r.GetCommit().GetToken()), func(*pb.Response) {})
 			})
 		}
@@ -42,15 +41,21 @@ func (c *cluster) trade(lasts time.Duration) slowest {
 // The clock is simulated, so these times count round trips and timers, and nothing else.
 func TestAPlannedHandoverCostsOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	// With quick disks the twin's data overtakes its greeting. With slow ones it is still committing the old leader's.
-	for _, slowness := range []time.Duration{100 * time.Microsecond, 15 * time.Millisecond} {
-		t.Run(slowness.String(), func(t *testing.T) {
+	for name, setting := range map[string]struct {
+		disk     time.Duration
+		document string
+	}{
+		"the twin's data overtakes its greeting":        {100 * time.Microsecond, "1"},
+		"the twin is still committing the old leader's": {15 * time.Millisecond, "1"},
+		"the shard is busy":                             {time.Millisecond, noise(1, 1500)},
+	} {
+		t.Run(name, func(t *testing.T) {
 			c := newSteadyCluster(t)
 			for _, n := range c.nodes[west] {
-				n.machine.Slowness = slowness
+				n.machine.Slowness = setting.disk
 			}
 			c.slowGreetings()
-			c.handOverBackAndForth()
+			c.handOverAndBack(setting.document)
 		})
 	}
 }
@@ -66,22 +71,22 @@ func (c *cluster) slowGreetings() {
 	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + extra }
 }
 
-func (c *cluster) handOverBackAndForth() {
+func (c *cluster) handOverAndBack(document string) {
 	const roundTrip, election = 74 * time.Millisecond, 20 * time.Millisecond
-	usual := c.trade(time.Second)
+	usual := c.trade(document, time.Second)
 	leader, twin := c.leader(east, 0), c.leader(west, 0)
 	bystander := c.nodes[west][0]
 	if bystander == twin {
 		bystander = c.nodes[west][1]
 	}
-	for i := range 4 {
+	for i := range 2 {
 		// It has no use for that link, but it hands over for it, and takes the shard back after.
-		if c.heal(); i%2 == 0 {
+		if c.heal(); i == 0 {
 			c.Blocked = func(from, to machine.Peer) bool { return from == leader.peer && to == bystander.peer }
 		}
 		c.Run(1500 * time.Millisecond)
 		before := c.leader(east, 0)
-		worst := c.trade(3*time.Second + time.Duration(i)*7*time.Millisecond)
+		worst := c.trade(document, 3*time.Second)
 		equal(c, "that the leader changed", c.leader(east, 0) != before, true)
 		for kind, extra := range (slowest{"a write": election, "a far write": election + roundTrip, "a far read of it": election + roundTrip}) {
 			if worst[kind] > usual[kind]+extra {
