@@ -61,6 +61,7 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s.publish()
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
 	machine.Receive(m, machine.TopicGrant, s.receiveFar)
+	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease and news of the link by then
 	machine.Every(m, beat, s.tick)
 	return s
 }
