@@ -71,6 +71,7 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 		c.kill(west)
 	})
 	c.converge()
+	c.eventually("the witness is up", func() bool { return c.status(east).Witness != "down" && c.status(west).Witness != "down" })
 	return c
 }
 
