@@ -17,7 +17,6 @@ import (
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router"
-	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -77,10 +76,10 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	cacheBytes := min(c.MemoryBytes/6, mostCacheBytes)
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Cache: shard.NewCache(cacheBytes), Traffic: c.Traffic,
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic,
 	})
 	host, err := replica.Open(m, replica.Config{
-		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes - cacheBytes,
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes - cacheBytes, CacheBytes: cacheBytes,
 		Resolve: d.Resolve, Handicap: link.Unreached,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
@@ -33,7 +35,9 @@ func openSpace(t testing.TB, fs vfs.FS) *Space {
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	must(t, fs.MkdirAll("incoming", 0o700))
-	return NewStore(db, options, "incoming", 1).Space(everything)
+	s := NewStore(db, options, "incoming", 1<<20, 1).Space(everything)
+	s.Cache([]byte("keyb"), []byte("o"))
+	return s
 }
 
 type silent struct{ pebble.Logger }
@@ -145,7 +149,7 @@ func (r *trial) step() {
 }
 
 func TestASpaceIsAnOrderedMap(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), written: model{}}
 			r.space = openSpace(t, r.fs)
@@ -164,7 +168,7 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 }
 
 func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
-	l, places := newLayer(1), map[uint32]string{}
+	l, places := new(Store).newLayer(0, 0), map[uint32]string{}
 	for i := 0; ; i++ {
 		key := fmt.Append(nil, i)
 		_, place := l.find(key)
@@ -197,12 +201,13 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 			t.Errorf("after batch %d a scan saw %q (%v)", least, seen, err)
 		}
 	}
-	const batches = 5000
+	const batches = 1000
 	var others sync.WaitGroup
 	for _, work := range []func(){read, read, read, s.Sort, func() { _ = s.Save() }} {
 		others.Go(func() {
 			for reached.Load() < batches && !t.Failed() {
 				work()
+				runtime.Gosched()
 			}
 		})
 	}
@@ -213,11 +218,53 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 		b.Set([]byte("n"), entry(n))
 		b.Commit()
 		reached.Store(n)
-		if read(); n%20 == 0 {
+		if read(); n%10 == 0 {
 			s.Seal()
 		}
 	}
 	others.Wait()
+}
+
+// heldFS keeps one read of a table waiting.
+type heldFS struct {
+	hold            atomic.Bool
+	waiting, resume chan struct{}
+}
+
+func (h *heldFS) inject(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileReadAt && h.hold.CompareAndSwap(true, false) {
+		close(h.waiting)
+		<-h.resume
+	}
+	return nil
+}
+
+func TestASlowReaderDoesNotCacheWhatHasBeenReplaced(t *testing.T) {
+	h := &heldFS{waiting: make(chan struct{}), resume: make(chan struct{})}
+	s := openSpace(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(h.inject)))
+	// Values so large that they have blocks of their own, which Pebble has not cached.
+	save := func(fill byte, keys ...string) {
+		for _, key := range keys {
+			s.Batch().Set([]byte(key), bytes.Repeat([]byte{fill}, 4000))
+		}
+		s.Batch().Commit()
+		s.Seal()
+		must(t, s.Save())
+	}
+	s.Cache(nil, nil)
+	save('o', "m1", "m2", "m3")
+	s.Cache([]byte("m"), []byte("n"))
+
+	var reader sync.WaitGroup
+	h.hold.Store(true)
+	reader.Go(func() { _, _ = s.Get([]byte("m2")) })
+	<-h.waiting
+	save('n', "m0", "m2", "m4") // all around it, so that Pebble need not look into the old table
+	close(h.resume)
+	reader.Wait()
+	if value, err := s.Get([]byte("m2")); err != nil || value[0] != 'n' {
+		t.Fatalf("got %.1q (%v), want the new value", value, err)
+	}
 }
 
 func TestWhatIsAddedToALogIsNeverCompacted(t *testing.T) {

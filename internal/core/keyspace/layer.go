@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -15,8 +16,11 @@ type layer struct {
 	// and is nil for a deletion.
 	order
 	values arena
-	index  map[uint32]ref // keys by hash; one whose place is taken has the next
+	index  index // of the keys
 	seed   uint64
+
+	realm  realm       // in which the cache has what lies beneath
+	closed atomic.Bool // it is no longer the open layer
 
 	written, committed mark
 }
@@ -29,15 +33,15 @@ type mark struct {
 	size    int
 }
 
-func newLayer(seed uint64) *layer { return &layer{index: map[uint32]ref{}, seed: seed} }
-
-// find returns a key's ref, or zero and its free place in the index.
-func (l *layer) find(key []byte) (k ref, place uint32) {
-	for place = uint32(xxh3.HashSeed(key, l.seed)); ; place++ {
-		if k = l.index[place]; k == 0 || bytes.Equal(l.keys.bytes(k), key) {
-			return k, place
+// find returns a key's ref or zero, and its hash.
+func (l *layer) find(key []byte) (k ref, hash uint32) {
+	hash = uint32(xxh3.HashSeed(key, l.seed))
+	for s := range l.index.probe(hash) {
+		if k = s.ref; k == 0 || s.hash == hash && bytes.Equal(l.keys.bytes(k), key) {
+			break
 		}
 	}
+	return k, hash
 }
 
 // get returns a key's value at a mark, unless the layer leaves that to what lies beneath it.
@@ -54,10 +58,11 @@ func (l *layer) get(key []byte, at *mark) (value []byte, decided bool) {
 
 // set deletes the key if the value is nil.
 func (l *layer) set(key, value []byte) {
-	k, place := l.find(key)
+	k, hash := l.find(key)
 	if k == 0 {
 		k = l.keys.add(0, key)
-		l.index[place], l.fresh = k, append(l.fresh, k)
+		l.index.add(slot{hash, k})
+		l.fresh = append(l.fresh, k)
 		l.written.size += indexBytes + itemHeader + len(key)
 	}
 	l.supersede(k, value)

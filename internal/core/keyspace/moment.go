@@ -35,10 +35,7 @@ func pin[T io.Closer](s *Space, at progress, open func() (T, error)) (moment, T,
 
 		// Pebble may have the sealed layers or not, to the same effect. But it must not have what
 		// the open one has gained since, and cannot while that is still open.
-		s.mu.Lock()
-		stillOpen := s.open() == m.layers[0].layer
-		s.mu.Unlock()
-		if stillOpen || err != nil {
+		if !m.layers[0].layer.closed.Load() || err != nil {
 			return m, saved, err
 		}
 		_ = saved.Close() // nothing was read

@@ -30,9 +30,13 @@ func (o *order) all() []ref {
 	slices.SortFunc(fresh, o.compare)
 	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
 	for _, k := range fresh {
-		var before []ref
-		before, rest = o.split(rest, o.keys.bytes(k))
-		all = append(append(all, before...), k)
+		// Its place is probably near, and each key that is looked at is a miss of the processor's cache.
+		near := len(o.sorted)/len(fresh) + 1
+		for near < len(rest) && o.compare(rest[near], k) < 0 {
+			near *= 2
+		}
+		before, _ := o.split(rest[:min(near, len(rest))], o.keys.bytes(k))
+		all, rest = append(append(all, before...), k), rest[len(before):]
 	}
 	return append(all, rest...)
 }

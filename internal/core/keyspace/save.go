@@ -39,7 +39,13 @@ func (s *Space) Unsealed() int {
 func (s *Space) Seal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.layers = append(s.layers, newLayer(s.store.seed))
+	s.follow(s.realmAfter(s.open()), s.open().index.used)
+}
+
+// follow closes the open layer, and opens another with room for so many keys.
+func (s *Space) follow(in realm, keys int) {
+	s.open().closed.Store(true)
+	s.layers = append(s.layers, s.store.newLayer(in, keys))
 }
 
 // Save returns once all that was sealed before the call is durable. It blocks.
@@ -55,7 +61,7 @@ func (s *Space) Save() error {
 		order := l.order
 		s.mu.Unlock()
 		t := s.store.newTables(pacedWrites)
-		if err := l.writeTo(t, order.all()); err != nil {
+		if err := s.write(l, order.all(), t); err != nil {
 			return errors.Join(err, t.Remove())
 		}
 		if err := s.store.db.Ingest(context.Background(), t.paths); err != nil {
@@ -73,8 +79,8 @@ func (s *Space) dropOldest() {
 	s.layers = slices.Delete(s.layers, 0, 1)
 }
 
-// writeTo writes a sealed layer. An ingested range deletion spares the keys that are ingested with it.
-func (l *layer) writeTo(t *Tables, keys []ref) error {
+// write writes a sealed layer. An ingested range deletion spares the keys that are ingested with it.
+func (s *Space) write(l *layer, keys []ref, t *Tables) error {
 	w := sectioner{Tables: t, cuts: l.committed.size >= largeLayerBytes}
 	dropped := l.committed.dropped
 	for len(keys)+len(dropped) > 0 && t.err == nil {
@@ -82,7 +88,9 @@ func (l *layer) writeTo(t *Tables, keys []ref) error {
 			w.deleteRange(dropped[0].Start, dropped[0].End)
 			dropped = dropped[1:]
 		} else {
-			w.put(l.keys.bytes(keys[0]), l.values.bytes(l.keys.link(keys[0])))
+			key, value := l.keys.bytes(keys[0]), l.values.bytes(l.keys.link(keys[0]))
+			w.put(key, value)
+			s.recache(l, key, value)
 			keys = keys[1:]
 		}
 	}
@@ -141,7 +149,7 @@ func (s *Space) Replace(with *Tables) (err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.layers = append(s.layers, newLayer(s.store.seed)); len(s.layers) > 1; {
+	for s.follow(s.store.newRealm(), 0); len(s.layers) > 1; {
 		s.dropOldest()
 	}
 	return nil

@@ -3,6 +3,7 @@ package keyspace
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,8 +20,9 @@ type Reader interface {
 
 // Space is one copy's span of a store. It has one writer, and is read from any goroutine.
 type Space struct {
-	store *Store
-	span  pebble.KeyRange
+	store  *Store
+	span   pebble.KeyRange
+	cached pebble.KeyRange
 
 	// mu is held only for work in memory, never while Pebble is called.
 	mu     sync.Mutex
@@ -49,19 +51,23 @@ func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 // get may find in Pebble a value that was set after it looked at the layers. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
-	if value, unsaved := s.getUnsaved(at, key); unsaved {
+	value, open := s.getUnsaved(at, key)
+	if open == nil {
 		return value, nil
 	}
-	return getSaved(s.store.db, key)
+	return s.getBeneath(open, key)
 }
 
-func (s *Space) getUnsaved(at progress, key []byte) (value []byte, unsaved bool) {
+// getUnsaved returns a key's value if the layers decide it, and otherwise the open layer.
+func (s *Space) getUnsaved(at progress, key []byte) (value []byte, open *layer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := len(s.layers) - 1; i >= 0 && !unsaved; i-- {
-		value, unsaved = s.layers[i].get(key, at(s.layers[i]))
+	for _, l := range slices.Backward(s.layers) {
+		if value, decided := l.get(key, at(l)); decided {
+			return value, nil
+		}
 	}
-	return value, unsaved
+	return nil, s.open()
 }
 
 func getSaved(from pebble.Reader, key []byte) ([]byte, error) {
@@ -97,11 +103,17 @@ func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error
 // Unsaved is Get for a key whose value is in memory. For any other it reports false, and then Saved
 // returns that value until the next Seal, whatever is written meanwhile.
 func (b Batch) Unsaved(key []byte) (value []byte, unsaved bool) {
-	return b.space.getUnsaved(written, key)
+	value, open := b.space.getUnsaved(written, key)
+	return value, open == nil
 }
 
-// Saved returns what Pebble has under a key.
-func (b Batch) Saved(key []byte) ([]byte, error) { return getSaved(b.space.store.db, key) }
+// Saved returns the value of a key that Unsaved has not found since the last Seal.
+func (b Batch) Saved(key []byte) ([]byte, error) {
+	b.space.mu.Lock()
+	open := b.space.open()
+	b.space.mu.Unlock()
+	return b.space.getBeneath(open, key)
+}
 
 // Set copies the key and the value.
 func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }

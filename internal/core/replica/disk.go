@@ -31,7 +31,7 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 		}
 	}
 	var err error
-	if h.store, err = openStore(h.m, f, h.config.MemoryBytes); err != nil {
+	if h.store, err = openStore(h.m, f, h.config); err != nil {
 		return nil, err
 	}
 	states, err := h.store.appliedStates()

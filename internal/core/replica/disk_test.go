@@ -45,13 +45,15 @@ func (n *node) file(t *testing.T, path string) []byte {
 	return data
 }
 
-// files lists the paths in a folder of the node's whose names contain part.
+// files lists the paths in a folder of the node's whose names contain part. It leaves out a file that
+// a crash left empty, which has nothing to damage.
 func (n *node) files(t *testing.T, folder, part string) (paths []string) {
 	names, err := n.disk.List("/data/" + folder)
 	slices.Sort(names)
 	for _, name := range names {
-		if strings.Contains(name, part) && !strings.HasPrefix(name, "marker.") {
-			paths = append(paths, "/data/"+folder+"/"+name)
+		path := "/data/" + folder + "/" + name
+		if strings.Contains(name, part) && !strings.HasPrefix(name, "marker.") && len(n.file(t, path)) > 0 {
+			paths = append(paths, path)
 		}
 	}
 	if len(paths) == 0 {

@@ -21,8 +21,10 @@ type Config struct {
 	Cluster string
 	// Shards is only kept with the folder, so that a node cannot come back with another count.
 	Shards int
-	// MemoryBytes is for caches and unsaved changes. The log's length is in proportion to it.
-	MemoryBytes     int64
+	// MemoryBytes is for Pebble's blocks and unsaved changes. The log's length is in proportion to it.
+	MemoryBytes int64
+	// CacheBytes is for the values that state machines ask to have cached.
+	CacheBytes      int64
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.

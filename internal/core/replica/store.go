@@ -24,8 +24,8 @@ type store struct {
 	damaged []pebble.DataCorruptionInfo // found on any goroutine, dealt with on the loop
 }
 
-func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) {
-	s, options := &store{}, storeOptions(memoryBytes)
+func openStore(m machine.Machine, f *folder, c Config) (*store, error) {
+	s, options := &store{}, storeOptions(c.MemoryBytes)
 	options.FS = f.fs
 	options.Logger = pebbleLogger{m}
 	options.EventListener = &pebble.EventListener{
@@ -44,7 +44,7 @@ func openStore(m machine.Machine, f *folder, memoryBytes int64) (*store, error) 
 	if errno, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errno == syscall.ENOENT) {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	s.Store = keyspace.NewStore(s.db, options, f.path(incomingFolder), m.Self().Life)
+	s.Store = keyspace.NewStore(s.db, options, f.path(incomingFolder), c.CacheBytes, m.Self().Life)
 	return s, err
 }
 

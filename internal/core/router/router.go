@@ -30,7 +30,6 @@ type Parts struct {
 	Directory *directory.Service
 	Lease     lease.Holder
 	Mirror    *mirror.Mirror
-	Cache     *shard.Cache
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
 }
@@ -80,7 +79,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
-	s := shard.New(r.m, g, r, r.Cache)
+	s := shard.New(r.m, g, r)
 	r.shards[s.ID].Store(s)
 	r.unled[s.ID] = r.m.Now()
 	r.Mirror.Opened()

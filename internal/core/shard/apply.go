@@ -20,7 +20,6 @@ type change struct {
 	account *ownership.Account
 	tenants *tenants
 	here    pb.Region
-	realm   realm
 
 	// Of the command being applied.
 	unixMs  int64
@@ -29,10 +28,8 @@ type change struct {
 	restated    bool // the state changed, beyond the ends of the logs
 	interrupted bool // the records were, at some point, unfit to show
 	drafts      []*tenant
-	replaced    []replaced
 	appended    [][]byte
 	results     []result
-	scratch     []byte
 }
 
 type result struct {
@@ -46,7 +43,6 @@ func (s *Shard) change(b keyspace.Batch) *change {
 
 func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
 	c := s.change(b)
-	c.realm = s.realm(s.behind.Load())
 	for _, e := range entries {
 		switch {
 		case e.Restart != nil:
@@ -60,7 +56,6 @@ func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
 		c.announceRestart()
 	}
 	c.finish()
-	c.uncache()
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 	}
@@ -72,7 +67,6 @@ func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
 func (s *Shard) Applied() {
 	c := s.applied
 	s.applied = nil
-	c.recache()
 	for _, t := range c.drafts {
 		t.behind.Store(t.ahead.Load())
 	}
@@ -142,8 +136,7 @@ func (c *change) finish() {
 	c.sealRuns()
 	for _, t := range c.drafts {
 		if key := c.named(tableTenants, t.name); t.draft.exists() {
-			c.scratch = t.draft.appendTo(c.scratch[:0])
-			c.set(key, c.scratch)
+			c.set(key, t.draft.appendTo(c.scratch()))
 		} else {
 			c.delete(key)
 		}
@@ -170,6 +163,9 @@ func (c *change) edit(name string) *row {
 	}
 	return t.draft
 }
+
+// scratch returns room in which to encode one value for set, which copies it.
+func (c *change) scratch() []byte { return c.shard.scratch[:0] }
 
 func (c *change) set(key, value []byte)         { c.batch.Set(key, value) }
 func (c *change) delete(key []byte)             { c.batch.Delete(key) }

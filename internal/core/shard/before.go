@@ -59,14 +59,13 @@ func (w *waiting) count(u waitingUndo, sign int) {
 // overwritten returns the records that the operations would replace. If the write is blind, only those
 // that a condition needs are sure to have been read.
 func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before, *pb.Error) {
-	// Behind a backlog every undo will be stored, and the cache can help only now.
-	blind = blind && len(ops) <= mostUnread && c.account.Outbox.End-c.account.UndoFloor < mostWaitingRecords
+	blind = blind && len(ops) <= mostUnread
 	records, size := make([]before, len(ops)), 0
 	for i, op := range ops {
 		if blind && op.IfMatch == "" && !op.IfAbsent {
 			records[i] = c.unsavedRecord(c.record(tenant, op.Key))
 		} else {
-			records[i].stored = c.storedRecord(tenant, op.Key)
+			records[i].stored = c.get(c.record(tenant, op.Key))
 		}
 		if size += packing.Size(parseRecord(records[i].stored).packed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)

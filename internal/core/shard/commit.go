@@ -77,7 +77,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
-			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(make([]byte, 0, 16+len(op.Value)))
+			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
@@ -85,6 +85,15 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
 		c.keepReceipt(e.Tenant, e.IdempotencyKey, receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
+	}
+}
+
+// setRecord stores a record, or deletes it if stored is empty.
+func (c *change) setRecord(tenant, name string, stored []byte) {
+	if key := c.record(tenant, name); len(stored) == 0 {
+		c.delete(key)
+	} else {
+		c.set(key, stored)
 	}
 }
 

@@ -86,13 +86,13 @@ func startNode(b *testing.B) *node {
 		n.noise[i] = byte('0' + n.random.IntN(200)) // no marker of a packed document
 	}
 	at := machine.Peer{Site: machine.East, Address: "a"}
-	m, cache := n.world.Start("a", at, 0), NewCache(int64(nodeMemory**share/5))
+	m := n.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: smallDisk{vfs.Default}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share),
+		FS: smallDisk{vfs.Default}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share), CacheBytes: int64(nodeMemory * *share / 5),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
-			n.shards = append(n.shards, New(m, g, unobserved{}, cache))
+			n.shards = append(n.shards, New(m, g, unobserved{}))
 			return n.shards[len(n.shards)-1]
 		},
 	})

@@ -35,7 +35,7 @@ func startLone(t *testing.T, region pb.Region) *lone {
 		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: 1 << 20,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			l.Shard = New(m, g, unobserved{}, NewCache(1<<20))
+			l.Shard = New(m, g, unobserved{})
 			return l.Shard
 		},
 	})

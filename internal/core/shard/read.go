@@ -184,7 +184,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 		return e.Response()
 	}
 	key := r.record(q.Tenant, q.Key)
-	stored := r.storedRecord(key, t, shown)
+	stored := r.get(key)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
 		r.atOneMoment(func() { stored, shown = r.get(key), r.storedRow(q.Tenant) })

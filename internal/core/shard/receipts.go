@@ -73,8 +73,7 @@ func (s *Shard) mayHoldReceipt(h keyHash) func(yield func(uint32) bool) {
 
 func (c *change) keepReceipt(tenant, key string, r receipt) {
 	h := hashKey(tenant, key)
-	c.scratch = r.appendTo(c.scratch[:0])
-	c.set(c.receipt(c.state.ReceiptGeneration, h), c.scratch)
+	c.set(c.receipt(c.state.ReceiptGeneration, h), r.appendTo(c.scratch()))
 	c.shard.sieve.add(c.state.ReceiptGeneration, h)
 }
 

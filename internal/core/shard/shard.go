@@ -26,14 +26,13 @@ type Shard struct {
 	observer Observer
 	region   pb.Region
 	keys     keys
-	cache    *Cache
-	copy     uint32 // tells it from the cache's other users
 
 	status  replica.Status
 	state   *shardpb.State
 	tenants tenants
 	tails   tails
 	applied *change // between Apply and Applied
+	scratch [2 << 10]byte
 
 	waiting   waiting
 	unsettled bool              // the store lacks some undo, or the floor
@@ -80,12 +79,13 @@ type Result struct {
 }
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer, cache *Cache) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
 	s := &Shard{
-		ID: uint32(group.ID()), m: m, group: group, observer: observer, cache: cache, copy: cache.copies.Add(1),
+		ID: uint32(group.ID()), m: m, group: group, observer: observer,
 		region: m.Self().Site.Region(), keys: group.ID().Prefix(),
 		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
 	}
+	group.Store().Cache(s.keys.table(tableRecords))
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
 	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
 	s.ahead.Store(&view{})

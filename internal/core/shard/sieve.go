@@ -22,7 +22,7 @@ type sieve struct {
 }
 
 // filter is a Bloom filter of one generation's keys, with each key's bits in one word. How many keys
-// a generation will have is not known, so a full filter is followed by a larger one.
+// a generation will have is only guessed, so a full filter is followed by a larger one.
 type filter struct {
 	generation uint32
 	words      []uint64
@@ -49,17 +49,28 @@ func (s *sieve) mayHold(generation uint32, h keyHash) bool {
 }
 
 func (s *sieve) add(generation uint32, h keyHash) {
-	f := &filter{}
-	if n := len(s.filters); n > 0 && s.filters[n-1].generation == generation {
-		f = s.filters[n-1]
+	n := len(s.filters)
+	if n == 0 || s.filters[n-1].generation != generation || s.filters[n-1].keys >= keysPerWord*len(s.filters[n-1].words) {
+		s.filters = append(s.filters, &filter{generation: generation, words: make([]uint64, s.nextWords(generation))})
 	}
-	if f.keys >= keysPerWord*len(f.words) {
-		f = &filter{generation: generation, words: make([]uint64, min(max(filterGrowsBy*len(f.words), firstWords), mostWords))}
-		s.filters = append(s.filters, f)
-	}
+	f := s.filters[len(s.filters)-1]
 	word, bits := f.place(h)
 	*word |= bits
 	f.keys++
+}
+
+// nextWords sizes a new filter. Each costs every new key a miss of the processor's cache and a chance of
+// a lookup, so a generation starts with room for a quarter more than the one before had.
+func (s *sieve) nextWords(generation uint32) int {
+	words, keysBefore := firstWords, 0
+	for _, f := range s.filters {
+		if f.generation == generation {
+			words = max(words, filterGrowsBy*len(f.words))
+		} else if f.generation+1 == generation {
+			keysBefore += f.keys
+		}
+	}
+	return min(max(words, keysBefore*5/4/keysPerWord), mostWords)
 }
 
 // addKey takes what follows the table in a receipt's key.

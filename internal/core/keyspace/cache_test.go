@@ -1,4 +1,4 @@
-package shard
+package keyspace
 
 import (
 	"bytes"
@@ -10,7 +10,7 @@ import (
 
 func TestTheCacheGivesTheLastValueOrNone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c, last := NewCache(0), map[[2]int][]byte{}
+		c, last := newCache(0), map[[2]int][]byte{}
 		for step := range 2000 {
 			name := [2]int{rapid.IntRange(0, 1).Draw(t, "realm"), rapid.IntRange(0, 400).Draw(t, "key")}
 			spot := c.open(realm(name[0]), fmt.Append(nil, name[1]))

@@ -1,10 +1,9 @@
-package shard
+package keyspace
 
 import (
 	"bytes"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -13,23 +12,19 @@ const (
 	stripes = 64
 	ways    = 4
 	// An item is its realm (8), the lengths of its key (2) and value (2), the key and the value.
-	itemHeader       = 12
+	cachedHeader     = 12
 	largestItem      = 8 << 10
 	typicalItemBytes = 160
 )
 
-// Cache holds a node's most read records, as they are stored. A hit costs two or three misses of the
-// processor's cache, where the store's own lookup costs dozens. It holds no pointers for the
-// collector to follow, and is safe from any goroutine.
+// cache holds a node's most read values. A hit costs two or three misses of the processor's cache, where
+// Pebble's own lookup costs dozens. It holds no pointers for the collector to follow.
 //
-// It is exact, not merely recent; see records.go.
-type Cache struct {
-	stripes [stripes]stripe
-	copies  atomic.Uint32
-}
+// It is exact, not merely recent; see cached.go.
+type cache struct{ stripes [stripes]stripe }
 
-// realm keeps apart what was cached for different copies, and for one copy before and after an interruption
-// (view.go). To change realm is to forget everything.
+// realm keeps apart what was cached for different spaces, and for one space at different times. To
+// change realm is to forget everything.
 type realm uint64
 
 // stripe is a ring of items, in which the newest overwrites the oldest, and an index into it.
@@ -42,9 +37,9 @@ type stripe struct {
 	index [][ways]uint64
 }
 
-// NewCache returns a cache of about this size.
-func NewCache(size int64) *Cache {
-	c := &Cache{}
+// newCache returns a cache of about this size.
+func newCache(size int64) *cache {
+	c := &cache{}
 	for i := range c.stripes {
 		ring := max(size/stripes, 1<<10)
 		c.stripes[i] = stripe{ring: make([]byte, ring), index: make([][ways]uint64, ring/typicalItemBytes/ways)}
@@ -61,7 +56,7 @@ type spot struct {
 	slots *[ways]uint64
 }
 
-func (c *Cache) open(in realm, key []byte) spot {
+func (c *cache) open(in realm, key []byte) spot {
 	h := xxh3.HashSeed(key, uint64(in))
 	s := &c.stripes[h%stripes]
 	s.mu.Lock()
@@ -81,8 +76,8 @@ func (s spot) find() (slot *uint64, value []byte) {
 			continue
 		}
 		item := s.ring[startOf(held)%uint64(len(s.ring)):]
-		keyEnd := itemHeader + int(binary.LittleEndian.Uint16(item[8:]))
-		if realm(binary.LittleEndian.Uint64(item)) == s.realm && bytes.Equal(item[itemHeader:keyEnd], s.key) {
+		keyEnd := cachedHeader + int(binary.LittleEndian.Uint16(item[8:]))
+		if realm(binary.LittleEndian.Uint64(item)) == s.realm && bytes.Equal(item[cachedHeader:keyEnd], s.key) {
 			return &s.slots[i], item[keyEnd:][:binary.LittleEndian.Uint16(item[10:])]
 		}
 	}
@@ -109,7 +104,7 @@ func (s spot) remove() (held bool) {
 
 func (s spot) put(value []byte) {
 	s.remove()
-	size, ring := uint64(itemHeader+len(s.key)+len(value)), uint64(len(s.ring))
+	size, ring := uint64(cachedHeader+len(s.key)+len(value)), uint64(len(s.ring))
 	if size > min(largestItem, ring/4) {
 		return
 	}
