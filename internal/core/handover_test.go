@@ -12,7 +12,7 @@ import (
 type slowest map[string]time.Duration
 
 // trade writes both regions' tenants through every node, and reads each write in the other region.
-func (c *cluster) trade(document string, lasts time.Duration) slowest {
+func (c *cluster) trade(bytes int, lasts time.Duration) slowest {
 	worst := slowest{}
 	timed := func(kind string, n *node, request *pb.Request, then func(*pb.Response)) {
 		began := c.Now()
@@ -28,7 +28,7 @@ func (c *cluster) trade(document string, lasts time.Duration) slowest {
 		for _, owner := range []pb.Region{east, west} {
 			here, there := c.nodes[owner][i%3], c.nodes[owner.Other()][i%3]
 			timed("a far write", there, put(owner.Name(), "far", "1", ""), func(*pb.Response) {})
-			timed("a write", here, put(owner.Name(), "near", document, ""), func(r *pb.Response) {
+			timed("a write", here, put(owner.Name(), "near", noise(i, bytes), ""), func(r *pb.Response) {
 				timed("a far read of it", there, get(owner.Name(), "near", r.GetCommit().GetToken()), func(*pb.Response) {})
 			})
 		}
@@ -42,12 +42,12 @@ func (c *cluster) trade(document string, lasts time.Duration) slowest {
 func TestAPlannedHandoverCostsOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	for name, setting := range map[string]struct {
-		disk     time.Duration
-		document string
+		disk  time.Duration
+		bytes int // of a document
 	}{
-		"the twin's data overtakes its greeting":        {100 * time.Microsecond, "1"},
-		"the twin is still committing the old leader's": {15 * time.Millisecond, "1"},
-		"the shard is busy":                             {time.Millisecond, noise(1, 1500)},
+		"the twin's data overtakes its greeting":        {100 * time.Microsecond, 1},
+		"the twin is still committing the old leader's": {15 * time.Millisecond, 1},
+		"the shard is busy":                             {time.Millisecond, 1500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSteadyCluster(t)
@@ -55,25 +55,25 @@ func TestAPlannedHandoverCostsOneRoundTrip(t *testing.T) {
 				n.machine.Slowness = setting.disk
 			}
 			c.slowGreetings()
-			c.handOverAndBack(setting.document)
+			c.handOverAndBack(setting.bytes)
 		})
 	}
 }
 
-// slowGreetings holds up the lane that West's greetings take, by a few milliseconds.
+// slowGreetings holds up the lane that West's greetings take.
 func (c *cluster) slowGreetings() {
 	usual, extra := c.Delay, time.Duration(0)
 	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
 		if extra = 0; topic == machine.TopicMirrorBeat && from.Site == machine.West {
-			extra = 4 * time.Millisecond
+			extra = 15 * time.Millisecond
 		}
 	}
 	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + extra }
 }
 
-func (c *cluster) handOverAndBack(document string) {
+func (c *cluster) handOverAndBack(bytes int) {
 	const roundTrip, election = 74 * time.Millisecond, 20 * time.Millisecond
-	usual := c.trade(document, time.Second)
+	usual := c.trade(bytes, time.Second)
 	leader, twin := c.leader(east, 0), c.leader(west, 0)
 	bystander := c.nodes[west][0]
 	if bystander == twin {
@@ -86,7 +86,7 @@ func (c *cluster) handOverAndBack(document string) {
 		}
 		c.Run(1500 * time.Millisecond)
 		before := c.leader(east, 0)
-		worst := c.trade(document, 3*time.Second)
+		worst := c.trade(bytes, 3*time.Second)
 		equal(c, "that the leader changed", c.leader(east, 0) != before, true)
 		for kind, extra := range (slowest{"a write": election, "a far write": election + roundTrip, "a far read of it": election + roundTrip}) {
 			if worst[kind] > usual[kind]+extra {
