@@ -53,7 +53,7 @@ func TestAWriteThatWaitedForAFrozenLoopIsNotApplied(t *testing.T) {
 	_, others := c.leaderOf(east, "acme")
 	others[0].machine.Pause()
 	c.After(10*time.Second, others[0].machine.Resume)
-	equal(c, "the answer", c.doAt(others[0], put("acme", "a", "1", "")).GetError().GetCode(), pb.Code_CODE_UNAVAILABLE)
+	equal(c, "the answer", c.doAt(others[0], put("acme", "a", "1", "key")).GetError().GetCode(), pb.Code_CODE_UNAVAILABLE)
 	c.converge()
 	equal(c, "seq", c.tenant(west, "acme").Seq, 0)
 }
