@@ -9,38 +9,25 @@ const longestCode = 10 // bits
 type code struct {
 	// By symbol: its code above 4 bits of the code's length, or zero.
 	words [symbols]uint16
-	// By the next bits of input: the symbol above 4 bits of its code's length, or zero.
-	table [1 << longestCode]uint16
 }
 
 // assign makes the canonical code with these lengths, and reports whether there is one.
 func (c *code) assign(widths []uint8) bool {
-	used := 0 // of the table
+	const room = 1 << longestCode
+	used := 0
 	for _, s := range sortedBy(widths) {
 		width := uint16(widths[s])
 		if width == 0 {
 			continue
 		}
-		if width > longestCode || used+len(c.table)>>width > len(c.table) {
+		if width > longestCode || used+room>>width > room {
 			return false
 		}
 		word := bits.Reverse16(uint16(used)) >> (16 - longestCode)
 		c.words[s] = word<<4 | width
-		for i := int(word); i < len(c.table); i += 1 << width {
-			c.table[i] = s<<4 | width
-		}
-		used += len(c.table) >> width
+		used += room >> width
 	}
 	return c.words[escape] != 0
-}
-
-// read returns the symbol that the bits begin with, and how many it takes; zero if there is none.
-func (c *code) read(bits uint64) (s uint16, width uint) {
-	entry := c.table[bits%(1<<longestCode)]
-	if s, width = entry>>4%symbols, uint(entry&15); s == escape {
-		return uint16(bits>>width) % symbols, width + symbolBits
-	}
-	return s, width
 }
 
 // histogram counts symbols.

@@ -17,7 +17,6 @@ const (
 	shortestPhrase = 3
 	longestPhrase  = 16
 	contexts       = 8
-	shortCode      = 7 // bits
 )
 
 // ID names a dictionary. It is never zero.
@@ -32,22 +31,23 @@ type ID uint32
 // Stored, it is each phrase as its context, its length and its bytes; a byte that is no context; and
 // for each context the code length of the escape and of each symbol.
 type Dictionary struct {
-	id     ID
-	stored []byte
-
-	count   int
-	text    [symbols][longestPhrase]byte
+	text    [symbols][longestPhrase]byte // first, so that none lies across two cache lines
 	length  [symbols]uint8
 	context [symbols]uint8 // that a phrase leads to
+	count   int
+
+	id     ID
+	stored []byte
 
 	// To find phrases: chains of those with the same hash of their first bytes, longest first.
 	first [1 << 12]uint16
 	next  [symbols]uint16
 
 	codes [contexts]code
-	// short is the head of each code's table, for the codes of up to shortCode bits, which are most.
-	// A dictionary is seldom in the processor's cache when it is needed, and this is much less to fetch.
-	short [contexts][1 << shortCode]uint16
+
+	// To decode (decode.go).
+	tables [contexts]table
+	steps  [contexts << longestCode]step
 }
 
 // ID returns the dictionary's name.
@@ -83,12 +83,8 @@ func Parse(stored []byte) (*Dictionary, error) {
 		if !d.codes[i].assign(all[:]) {
 			return nil, ErrMalformed
 		}
-		for bits, entry := range d.codes[i].table[:1<<shortCode] {
-			if entry&15 <= shortCode && entry>>4 != escape {
-				d.short[i][bits] = entry
-			}
-		}
 	}
+	d.layOutSteps()
 	return d, nil
 }
 
@@ -157,63 +153,4 @@ func (d *Dictionary) encode(out, text []byte) []byte {
 		}
 	}
 	return binary.LittleEndian.AppendUint32(out, uint32(held))[:len(out)+int(count+7)/8]
-}
-
-// decode returns nil if the input is not the code of size bytes.
-func (d *Dictionary) decode(input []byte, size int) []byte {
-	out := make([]byte, size+longestPhrase) // every phrase is copied at full width
-	d.fetch()
-	n, at, context := 0, uint(0), uint8(0) // bytes written, and bits read
-	for n < size && at/8 < uint(len(input)) {
-		held := bitsAt(input, at)
-		for refillAt := at + 56 - longestCode - symbolBits; at <= refillAt && n < size; {
-			entry := d.short[context%contexts][held%(1<<shortCode)]
-			s, width := entry>>4%symbols, uint(entry&15)
-			if entry == 0 {
-				if s, width = d.codes[context%contexts].read(held); width == 0 {
-					return nil
-				}
-			}
-			held, at = held>>(width%64), at+width
-			if s < 256 {
-				out[n] = byte(s)
-				n++
-			} else {
-				*(*[longestPhrase]byte)(out[n:]) = d.text[s]
-				n, context = n+int(d.length[s]), d.context[s]
-			}
-		}
-	}
-	if n != size || (at+7)/8 != uint(len(input)) {
-		return nil
-	}
-	return out[:size:size]
-}
-
-// fetch reads a byte from each cache line that decoding is sure to need. These reads overlap, where
-// decoding's own would each wait for the one before.
-//
-//go:noinline
-func (d *Dictionary) fetch() (sum uint16) {
-	const line = 64
-	for c := range d.short {
-		for i := 0; i < len(d.short[c]); i += line / 2 {
-			sum += d.short[c][i]
-		}
-	}
-	for s := 256; s < d.count; s += line {
-		sum += uint16(d.length[s] + d.context[s])
-	}
-	return sum
-}
-
-// bitsAt returns at least 56 bits from a place in the input on, with zeros past its end.
-func bitsAt(input []byte, at uint) uint64 {
-	rest := input[at/8:]
-	if len(rest) >= 8 {
-		return binary.LittleEndian.Uint64(rest) >> (at % 8)
-	}
-	var word [8]byte
-	copy(word[:], rest)
-	return binary.LittleEndian.Uint64(word[:]) >> (at % 8)
 }

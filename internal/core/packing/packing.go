@@ -16,6 +16,7 @@ package packing
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -102,24 +103,24 @@ func Needs(packed []byte) ID {
 	return 0
 }
 
-// Unpack returns the document, in memory of its own. d is the dictionary that it Needs, or nil.
-func Unpack(d *Dictionary, packed []byte) ([]byte, error) {
+// Unpack appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
+func Unpack(to []byte, d *Dictionary, packed []byte) ([]byte, error) {
 	if isPlain(packed) {
-		return append([]byte(nil), packed...), nil
+		return append(to, packed...), nil
 	}
-	var document []byte
+	var longer []byte
 	var err error
 	size, body := split(packed)
 	switch {
 	case packed[0] == markVerbatim:
-		document = append(document, body...)
+		longer = append(to, body...)
 	case packed[0] == markZstd:
-		document, err = zstdDecoder().DecodeAll(body, make([]byte, 0, size))
+		longer, err = zstdDecoder().DecodeAll(body, slices.Grow(to, size)[:len(to):len(to)+size])
 	case d != nil && d.id == Needs(packed):
-		document = d.decode(body[4:], size)
+		longer = d.decode(to, body[4:], size)
 	}
-	if err != nil || size == 0 || len(document) != size {
-		return nil, ErrMalformed
+	if err != nil || size == 0 || len(longer) != len(to)+size {
+		return to, ErrMalformed
 	}
-	return document, nil
+	return longer, nil
 }

@@ -53,7 +53,7 @@ func roundTrip(t interface{ Fatalf(string, ...any) }, d *packing.Dictionary, doc
 	if packing.Needs(packed) == 0 {
 		d = nil
 	}
-	if got, err := packing.Unpack(d, packed); err != nil || !bytes.Equal(got, document) || packing.Size(packed) != len(document) {
+	if got, err := packing.Unpack([]byte("kept"), d, packed); err != nil || string(got) != "kept"+string(document) || packing.Size(packed) != len(document) {
 		t.Fatalf("%q came back as %q, of size %d: %v", document, got, packing.Size(packed), err)
 	}
 	return packed
@@ -94,7 +94,7 @@ func TestLikeDocumentsShrink(t *testing.T) {
 
 func TestAnotherDictionaryIsRefused(t *testing.T) {
 	packed := packing.Pack(packing.Train(orders(1, 20)), orders(2, 1)[0])
-	if _, err := packing.Unpack(packing.Train(contacts(1, 20)), packed); err == nil {
+	if _, err := packing.Unpack(nil, packing.Train(contacts(1, 20)), packed); err == nil {
 		t.Fatal("it was unpacked")
 	}
 }
@@ -105,7 +105,7 @@ func FuzzUnpack(f *testing.F) {
 	f.Add([]byte{}, packing.Pack(nil, make([]byte, packing.LargeBytes)))
 	f.Fuzz(func(t *testing.T, stored, packed []byte) {
 		d, _ := packing.Parse(stored)
-		if document, err := packing.Unpack(d, packed); err == nil {
+		if document, err := packing.Unpack(nil, d, packed); err == nil {
 			roundTrip(t, d, document)
 		}
 	})
@@ -118,7 +118,7 @@ func BenchmarkPacking(b *testing.B) {
 		d := packing.Train(samples)
 		compare(b, name+"/ours", documents,
 			func(document []byte) []byte { return packing.Pack(d, document) },
-			func(packed []byte) ([]byte, error) { return packing.Unpack(d, packed) })
+			func(packed []byte) ([]byte, error) { return packing.Unpack(nil, d, packed) })
 
 		theirs, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples[16:], History: slices.Concat(samples[:16]...), Offsets: [3]int{1, 4, 8}})
 		if err != nil {
@@ -170,7 +170,7 @@ func BenchmarkUnpackCold(b *testing.B) {
 		copies[i], _ = packing.Parse(trained.Bytes())
 	}
 	for i := 0; b.Loop(); i++ {
-		if _, err := packing.Unpack(copies[i*37%len(copies)], packed[i%len(packed)]); err != nil {
+		if _, err := packing.Unpack(nil, copies[i*37%len(copies)], packed[i%len(packed)]); err != nil {
 			b.Fatal(err)
 		}
 	}

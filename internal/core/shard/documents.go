@@ -51,7 +51,7 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 func (s *source) unpack(packed []byte) []byte {
 	d, err := s.dictionary(packing.Needs(packed))
 	s.check(err)
-	document, err := packing.Unpack(d, packed)
+	document, err := packing.Unpack(nil, d, packed)
 	s.check(err)
 	return document
 }
