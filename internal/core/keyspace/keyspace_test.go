@@ -33,9 +33,10 @@ func openSpace(t testing.TB, fs vfs.FS) *Space {
 	options.EnsureDefaults()
 	db, err := pebble.Open("store", options)
 	must(t, err)
-	t.Cleanup(func() { must(t, db.Close()) })
+	store := NewStore(db, options, "incoming", 1<<20, 1)
+	t.Cleanup(func() { store.Release(); must(t, db.Close()) })
 	must(t, fs.MkdirAll("incoming", 0o700))
-	s := NewStore(db, options, "incoming", 1<<20, 1).Space(everything)
+	s := store.Space(everything)
 	s.Cache([]byte("keyb"), []byte("o"))
 	return s
 }

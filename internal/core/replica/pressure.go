@@ -40,6 +40,7 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	wasFull := p.DiskFull
 	h.offLoop(func() error {
+		h.store.Release()
 		metrics := h.store.Metrics()
 		sublevels := int(metrics.Levels[0].Sublevels)
 		p.Strained = sublevels >= strainedSublevels
