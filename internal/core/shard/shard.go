@@ -88,6 +88,8 @@ func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
 	group.Store().Cache(s.keys.table(tableRecords))
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
 	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
+	s.tenants.seed = m.Self().Life
+	s.tenants.clear()
 	s.ahead.Store(&view{})
 	s.publish()
 	return s
@@ -180,7 +182,7 @@ func (s *Shard) Close() {
 	s.observer.Closed(s)
 	s.open.Lock()
 	defer s.open.Unlock()
-	s.tenants.byName.Clear()
+	s.tenants.clear()
 }
 
 func (s *Shard) abandonProposals() {

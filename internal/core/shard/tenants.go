@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/ownership"
@@ -58,7 +57,7 @@ var absent = &row{}
 
 // tenants has every tenant of a shard in memory.
 type tenants struct {
-	byName sync.Map // string to *tenant
+	nameIndex
 	census
 }
 
@@ -78,18 +77,11 @@ func (c *census) add(name string, r *row, here pb.Region, n int) {
 	}
 }
 
-func (ts *tenants) find(name string) *tenant {
-	if t, ok := ts.byName.Load(name); ok {
-		return t.(*tenant)
-	}
-	return nil
-}
-
 func (ts *tenants) insert(name string, r *row) *tenant {
 	t := &tenant{name: strings.Clone(name)}
 	t.behind.Store(r)
 	t.ahead.Store(r)
-	ts.byName.Store(t.name, t)
+	ts.put(t)
 	return t
 }
 
@@ -115,27 +107,28 @@ func (ts *tenants) authority(name string) *row {
 
 // names returns the tenants that exist, the unborn included, in order.
 func (ts *tenants) names() (names []string) {
-	ts.byName.Range(func(name, _ any) bool {
-		if ts.current(name.(string)).exists() {
-			names = append(names, name.(string))
+	for t := range ts.each() {
+		if ts.current(t.name).exists() {
+			names = append(names, t.name)
 		}
-		return true
-	})
+	}
 	slices.Sort(names)
 	return names
 }
 
 // reload replaces what is in memory with what is stored.
 func (ts *tenants) reload(src *source, shard uint32, here pb.Region) {
-	ts.byName.Clear()
+	ts.clear()
 	ts.census = census{}
-	ts.insert(unborn, firstUnborn(shard))
 	start, end := src.table(tableTenants)
 	src.scan(start, end, func(key, value []byte) bool {
 		t := ts.insert(string(src.rest(key)), parseRow(value))
 		ts.add(t.name, t.ahead.Load(), here, 1)
 		return true
 	})
+	if ts.find(unborn) == nil {
+		ts.insert(unborn, firstUnborn(shard))
+	}
 }
 
 // firstUnborn gives half the shards to each region, so that either can create tenants during a cut.
