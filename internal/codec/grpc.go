@@ -17,9 +17,11 @@ type Proto struct{}
 // Name is that of the standard codec, since the bytes are the same.
 func (Proto) Name() string { return "proto" }
 
-// Marshal encodes a message.
+// Marshal encodes a message, unless it is a Frame or a mem.Buffer.
 func (Proto) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
+	case mem.Buffer:
+		return mem.BufferSlice{m}, nil
 	case Frame:
 		return mem.BufferSlice{mem.SliceBuffer(m)}, nil
 	case interface {

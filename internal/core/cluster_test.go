@@ -168,7 +168,7 @@ func (c *cluster) do(region pb.Region, request *pb.Request) *pb.Response {
 
 func (c *cluster) doAt(n *node, request *pb.Request) (response *pb.Response) {
 	c.Helper()
-	n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r })
+	n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r.CloneVT() })
 	if !c.RunUntil(time.Minute, func() bool { return response != nil }) {
 		c.Fatalf("no answer to %v", request)
 	}

@@ -9,6 +9,7 @@
 package router
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/admission"
@@ -129,7 +130,7 @@ func (r *Router) Copies(visit func(*shard.Shard) bool) {
 
 // Submit answers requests that are valid and authorized, each once and within its time limit. Reads
 // that a local copy can serve are answered before it returns, and never touch the loop. Safe from
-// any goroutine; reply must not block.
+// any goroutine; reply must not block, and must clone a response that it keeps.
 func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	var reads, rest []*pb.Request
 	for _, request := range requests {
@@ -144,10 +145,11 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 		return
 	}
 	rest = nil
-	unconfirmed := r.unconfirmed()
+	unconfirmed, reader := r.unconfirmed(), readers.Get().(*shard.Reader)
+	defer readers.Put(reader)
 	for _, request := range reads {
 		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
-			if response, answer := s.Read(request); answer == shard.Final {
+			if response, answer := reader.Read(s, request); answer == shard.Final {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
 				reply(response)
 				continue
@@ -157,6 +159,8 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 	}
 	r.post(actor, rest, reply)
 }
+
+var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
 
 func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	if len(requests) == 0 {

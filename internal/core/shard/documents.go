@@ -48,12 +48,14 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 }
 
 // unpack returns a document in memory of its own.
-func (s *source) unpack(packed []byte) []byte {
+func (s *source) unpack(packed []byte) []byte { return s.appendUnpacked(nil, packed) }
+
+func (s *source) appendUnpacked(to, packed []byte) []byte {
 	d, err := s.dictionary(packing.Needs(packed))
 	s.check(err)
-	document, err := packing.Unpack(nil, d, packed)
+	to, err = packing.Unpack(to, d, packed)
 	s.check(err)
-	return document
+	return to
 }
 
 // loosen makes an entry readable without any dictionary, or any other entry.

@@ -39,7 +39,11 @@ func (k keys) named(t table, name string) []byte { return append(k.start(t, len(
 func (k keys) rest(key []byte) []byte { return key[len(k)+1:] }
 
 func (k keys) record(tenant, key string) []byte {
-	b := append(k.start(tableRecords, len(tenant)+1+len(key)), tenant...)
+	return k.appendRecord(make([]byte, 0, len(k)+1+len(tenant)+1+len(key)), tenant, key)
+}
+
+func (k keys) appendRecord(b []byte, tenant, key string) []byte {
+	b = append(append(append(b, k...), byte(tableRecords)), tenant...)
 	return append(append(b, 0), key...)
 }
 

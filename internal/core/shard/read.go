@@ -6,61 +6,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Answer says how much weight a copy's response to a read has.
-type Answer int
-
-const (
-	// Final is for the client.
-	Final Answer = iota
-	// Early is for the client only if it will wait no longer: the copy lacks the entry that was asked for.
-	Early
-	// Doubtful is for the client only if the leader cannot be asked: the copy may just be behind.
-	Doubtful
-	// Unfit is a refusal; another copy, or this one later, may do better.
-	Unfit
-)
-
-// reading is one read of a shard, off the loop.
-type reading struct {
-	source
-	shard *Shard
-	// view is no newer than anything that the store shows.
-	view   *view
-	answer Answer
-}
-
-// look runs a read, and reports whether the store answered it without error.
-func (s *Shard) look(read func(*reading)) bool {
-	s.open.RLock()
-	defer s.open.RUnlock()
-	r := reading{source: *s.source(s.group.Store()), shard: s, view: s.behind.Load()}
-	if !r.view.ready {
-		return false
-	}
-	if read(&r); r.err != nil {
-		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
-	}
-	return r.err == nil
-}
-
-// Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
-func (s *Shard) Read(request *pb.Request) (response *pb.Response, answer Answer) {
-	s.requests.Add(1)
-	ok := s.look(func(r *reading) {
-		if r.view.readable() {
-			response = r.serve(request)
-			answer = r.answer
-		}
-		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
-			response, answer = unreadable(now.Account).Response(), Unfit
-		}
-	})
-	if !ok {
-		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID).Response(), Unfit
-	}
-	return response, answer
-}
-
 // unreadable says why a shard shows nothing.
 func unreadable(a *ownership.Account) *pb.Error {
 	if a.Readable() {
@@ -183,11 +128,11 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	if e != nil {
 		return e.Response()
 	}
-	key := r.record(q.Tenant, q.Key)
-	stored := r.get(key)
+	r.key = r.appendRecord(r.key[:0], q.Tenant, q.Key)
+	stored := r.get(r.key)
 	if stored == nil && t.ahead.Load() != shown {
 		// It may have been deleted since that row. Read both again, at one moment.
-		r.atOneMoment(func() { stored, shown = r.get(key), r.storedRow(q.Tenant) })
+		r.atOneMoment(func() { stored, shown = r.get(r.key), r.storedRow(q.Tenant) })
 	}
 	// A record that is older than the row has not changed since, so it is right for the row's
 	// prefix. One that is newer is right for its own.
@@ -199,9 +144,12 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	if stored == nil {
 		return (&pb.Error{Code: pb.Code_CODE_NOT_FOUND, Detail: "there is no record with that key", Token: token, Epoch: shown.epoch, Seq: shown.seq}).Response()
 	}
-	return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{
-		Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
-	}}}
+	f := &r.found
+	f.get = pb.GetResponse{
+		Value: r.document(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
+	}
+	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
+	return &f.response
 }
 
 func (r *reading) token(tenant string, shown *row) string {
@@ -231,7 +179,7 @@ func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 			return false
 		}
 		list.Items = append(list.Items, &pb.Record{
-			Key: string(key[skip:]), Value: r.unpack(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
+			Key: string(key[skip:]), Value: r.document(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
 		})
 		return true
 	})

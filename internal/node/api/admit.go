@@ -92,7 +92,7 @@ func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Re
 		return
 	}
 	replies := make(chan *pb.Response, 1)
-	s.config.Backend.Submit(caller.Name, []*pb.Request{request}, func(response *pb.Response) { replies <- response })
+	s.config.Backend.Submit(caller.Name, []*pb.Request{request}, func(response *pb.Response) { replies <- response.CloneVT() })
 	s.submitted(&p)
 	finish := func(reply *pb.Response, deliver func(*pb.Response)) {
 		response, size := s.answered(&p, reply, 0)

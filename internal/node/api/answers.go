@@ -34,12 +34,6 @@ func (e *exchange) refuse(id uint64, refusal *pb.Error) {
 	e.enqueue(id, response, size)
 }
 
-// answer is a response with the size that it was counted at.
-type answer struct {
-	*pb.Response
-	size int
-}
-
 // enqueue is called with the lock held.
 func (e *exchange) enqueue(id uint64, response *pb.Response, size int) {
 	if e.ended {
@@ -48,7 +42,11 @@ func (e *exchange) enqueue(id uint64, response *pb.Response, size int) {
 	}
 	response.Id = id
 	e.unsent += size
-	if e.queue = append(e.queue, answer{response, size}); len(e.queue) == 1 {
+	if len(e.queue) == 0 || e.queue[len(e.queue)-1].size >= messageBytes {
+		e.queue = append(e.queue, newParcel())
+	}
+	e.queue[len(e.queue)-1].add(response, size)
+	if e.queued++; e.queued == 1 {
 		signal(e.wake)
 	}
 }
@@ -98,7 +96,7 @@ func (e *exchange) patience(last time.Time) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch {
-	case e.ponged || e.open == len(e.queue) || e.unsent >= messageBytes:
+	case e.ponged || e.open == e.queued || e.unsent >= messageBytes:
 		return 0
 	case e.working > 0:
 		return sendGap
@@ -108,13 +106,13 @@ func (e *exchange) patience(last time.Time) time.Duration {
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	batch, size, due := e.take()
+	p, due := e.take()
 	if due {
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal := e.server.caller(e.ctx); refusal != nil {
 			return statusOf(refusal)
 		}
-		if err := e.stream.SendMsg(batch); err != nil {
+		if err := e.stream.SendMsg(p.buffer()); err != nil {
 			return err
 		}
 	}
@@ -123,9 +121,9 @@ func (e *exchange) sendMessage() error {
 	if e.ended {
 		return io.EOF
 	}
-	e.open -= len(batch.Responses)
-	e.unsent -= size
-	e.server.unsent.Add(-int64(size))
+	e.open -= p.answers
+	e.unsent -= p.size
+	e.server.unsent.Add(-int64(p.size))
 	signal(e.room)
 	if e.closing && e.open == 0 {
 		return io.EOF
@@ -133,23 +131,21 @@ func (e *exchange) sendMessage() error {
 	return nil
 }
 
-func (e *exchange) take() (batch *pb.ResponseBatch, size int, due bool) {
+func (e *exchange) take() (p parcel, due bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	select {
 	case <-e.flush:
 	default:
 	}
-	batch = &pb.ResponseBatch{Responses: make([]*pb.Response, 0, len(e.queue))}
-	for _, a := range e.queue {
-		if size >= messageBytes {
-			signal(e.flush)
-			signal(e.wake)
-			break
-		}
-		batch.Responses, size = append(batch.Responses, a.Response), size+a.size
+	due, e.ponged = e.ponged, false
+	if len(e.queue) == 0 {
+		return parcel{encoded: new([]byte)}, due
 	}
-	e.queue = slices.Delete(e.queue, 0, len(batch.Responses))
-	due, e.ponged = e.ponged || len(batch.Responses) > 0, false
-	return batch, size, due
+	p = e.queue[0]
+	if e.queue, e.queued = slices.Delete(e.queue, 0, 1), e.queued-p.answers; e.queued > 0 {
+		signal(e.flush)
+		signal(e.wake)
+	}
+	return p, true
 }

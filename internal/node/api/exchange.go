@@ -28,7 +28,8 @@ type exchange struct {
 	room  chan struct{} // some answers have left
 
 	mu      sync.Mutex
-	queue   []answer
+	queue   []parcel
+	queued  int  // answers in the queue
 	unsent  int  // bytes in the queue or being sent
 	open    int  // requests whose answers have not been sent
 	working int  // batches with the workers

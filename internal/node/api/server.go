@@ -33,6 +33,7 @@ import (
 type Backend interface {
 	auth.Directory
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
+	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))
 }
 

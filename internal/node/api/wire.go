@@ -21,7 +21,7 @@ var (
 	moveField     = requestFields.ByName("move").Number()
 )
 
-// The only repeated field of a RequestBatch, and that of a CommitRequest or a MoveRequest.
+// The only repeated field of a RequestBatch or a ResponseBatch, and that of a CommitRequest or a MoveRequest.
 const (
 	batchItems protowire.Number = 1
 	bodyItems  protowire.Number = 2

@@ -1,0 +1,84 @@
+package shard
+
+import (
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Answer says how much weight a copy's response to a read has.
+type Answer int
+
+const (
+	// Final is for the client.
+	Final Answer = iota
+	// Early is for the client only if it will wait no longer: the copy lacks the entry that was asked for.
+	Early
+	// Doubtful is for the client only if the leader cannot be asked: the copy may just be behind.
+	Doubtful
+	// Unfit is a refusal; another copy, or this one later, may do better.
+	Unfit
+)
+
+// Reader makes one read after another, of any shards, in the same memory. Fresh memory is never in the
+// processor's cache. The zero value is ready.
+type Reader struct{ r reading }
+
+// Read is like Shard.Read, but its response lasts only until the next.
+func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response, answer Answer) {
+	s.requests.Add(1)
+	ok := reader.r.look(s, func(r *reading) {
+		if r.view.readable() {
+			response = r.serve(request)
+			answer = r.answer
+		}
+		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
+			response, answer = unreadable(now.Account).Response(), Unfit
+		}
+	})
+	if !ok {
+		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID).Response(), Unfit
+	}
+	return response, answer
+}
+
+// Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
+func (s *Shard) Read(request *pb.Request) (*pb.Response, Answer) { return new(Reader).Read(s, request) }
+
+// reading is one read of a shard, off the loop.
+type reading struct {
+	source
+	shard *Shard
+	// view is no newer than anything that the store shows.
+	view   *view
+	answer Answer
+
+	// What the next read overwrites.
+	key, documents []byte
+	found          struct {
+		response pb.Response
+		body     pb.Response_Get
+		get      pb.GetResponse
+	}
+}
+
+// look runs a read, and reports whether the store answered it without error.
+func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, read) }
+
+func (r *reading) look(s *Shard, read func(*reading)) bool {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	r.source, r.shard, r.view, r.answer, r.documents = *s.source(s.group.Store()), s, s.behind.Load(), Final, r.documents[:0]
+	if !r.view.ready {
+		return false
+	}
+	if read(r); r.err != nil {
+		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
+	}
+	return r.err == nil
+}
+
+// document unpacks one for the response.
+func (r *reading) document(packed []byte) []byte {
+	start := len(r.documents)
+	r.documents = r.appendUnpacked(r.documents, packed)
+	return r.documents[start:len(r.documents):len(r.documents)]
+}
