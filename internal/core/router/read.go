@@ -86,6 +86,12 @@ func (r *Router) soonConfirmed(s *shard.Shard) bool {
 	return s.Account().Waiting && standing.Deposed != r.region && (standing.LinkUp || standing.Term == 0)
 }
 
+// parked is a read that came early.
+type parked struct {
+	*job
+	awaited shard.Awaited
+}
+
 // await parks a read until its entry is applied, or its wait is over.
 func (r *Router) await(j *job, s *shard.Shard, response *pb.Response) {
 	until := j.began.Add(tokenWait(j.GetRequest()))
@@ -94,14 +100,15 @@ func (r *Router) await(j *job, s *shard.Shard, response *pb.Response) {
 		return
 	}
 	j.fallback = response
-	r.early[s.ID] = append(r.early[s.ID], j)
+	awaited := shard.AwaitedBy(j.GetRequest())
+	r.early[s.ID] = append(r.early[s.ID], parked{j, awaited})
 	r.deadlines.At(until, func() {
 		if j.Question != nil {
-			r.early[s.ID] = slices.DeleteFunc(r.early[s.ID], func(other *job) bool { return other == j })
+			r.early[s.ID] = slices.DeleteFunc(r.early[s.ID], func(p parked) bool { return p.job == j })
 			r.expire(j)
 		}
 	})
-	if !s.Awaits(j.GetRequest()) { // it arrived while the read was off the loop
+	if !s.Awaits(awaited) { // it arrived while the read was off the loop
 		r.wake(s)
 	}
 }
@@ -112,12 +119,12 @@ func (r *Router) wake(s *shard.Shard) {
 		return
 	}
 	var ready []*job
-	r.early[s.ID] = slices.DeleteFunc(waiting, func(j *job) bool {
-		if j.Question != nil && !s.Awaits(j.GetRequest()) {
-			ready = append(ready, j)
+	r.early[s.ID] = slices.DeleteFunc(waiting, func(p parked) bool {
+		if p.Question != nil && !s.Awaits(p.awaited) {
+			ready = append(ready, p.job)
 			return true
 		}
-		return j.Question == nil
+		return p.Question == nil
 	})
 	if len(ready) > 0 {
 		r.readAll(s, ready)

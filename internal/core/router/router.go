@@ -52,7 +52,7 @@ type Router struct {
 	leaders   []string                      // by shard, as its copy here last knew
 	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
 	unled     []machine.Instant             // by shard, since when its copy here has known no leader; zero if it knows one
-	early     map[uint32][]*job             // reads that wait for an entry, by shard
+	early     map[uint32][]parked           // reads that wait for an entry, by shard
 	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	clocks    map[machine.Peer]nearClock
@@ -66,7 +66,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{
 		Parts: parts, m: m, region: m.Self().Site.Region(),
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
-		unled: make([]machine.Instant, shards), early: map[uint32][]*job{}, deadlines: machine.NewDeadlines(m),
+		unled: make([]machine.Instant, shards), early: map[uint32][]parked{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.clocks, r.pauses = map[machine.Peer]nearClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)

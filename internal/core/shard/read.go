@@ -105,17 +105,29 @@ func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange boo
 	return p.Origin, ok && v.readable() && v.Fate(p) == ownership.NotYet && v.Log(p.Origin).Head().Incarnation != p.Incarnation
 }
 
+// Awaited is what an Early read waits for. During a drain hundreds wait, and each is asked after at
+// every batch, so a token is parsed only once.
+type Awaited struct {
+	log   *pb.ReadLogRequest
+	token ownership.Position
+}
+
+// AwaitedBy takes a read that was Early.
+func AwaitedBy(request *pb.Request) Awaited {
+	token, _ := ownership.ParseToken(request.Tenant(), request.Token())
+	return Awaited{request.GetReadLog(), token}
+}
+
 // Awaits reports whether a read would still be Early. It does not touch the store.
-func (s *Shard) Awaits(request *pb.Request) bool {
-	v := s.behind.Load()
-	if !v.readable() {
+func (s *Shard) Awaits(a Awaited) bool {
+	switch v := s.behind.Load(); {
+	case !v.readable():
 		return false
+	case a.log != nil:
+		return logCursor(v.Log(a.log.Origin), a.log) >= v.Log(a.log.Origin).End
+	default:
+		return v.Fate(a.token) == ownership.NotYet
 	}
-	if log := request.GetReadLog(); log != nil {
-		return logCursor(v.Log(log.Origin), log) >= v.Log(log.Origin).End
-	}
-	p, _ := ownership.ParseToken(request.Tenant(), request.Token())
-	return v.Fate(p) == ownership.NotYet
 }
 
 // position names an entry that the store has shown, which only the view ahead is sure to know.
