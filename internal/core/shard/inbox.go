@@ -24,8 +24,9 @@ func (c *change) receive(b *shardpb.Batch) Result {
 	}
 	var filed filing
 	wasOpen := a.CutOpen()
+	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
 	for _, raw := range b.Entries {
-		e := &shardpb.Entry{}
+		*e = shardpb.Entry{Ops: e.Ops[:0]}
 		if fault := c.misfit(b, raw, e); fault != nil {
 			c.halt(fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
 			return refusedBatch("the shard has halted")
