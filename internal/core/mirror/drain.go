@@ -9,7 +9,7 @@ import (
 
 // A backlog yields to clients, but only so far that it ends in time.
 const (
-	drainWithin = 220 * time.Second
+	drainWithin = 250 * time.Second
 	// Stranded entries are more urgent. Until the last is filed this region carries the other's
 	// clients too, and has nobody to fail over to.
 	fileWithin = 45 * time.Second
