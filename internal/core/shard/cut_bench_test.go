@@ -62,6 +62,7 @@ type node struct {
 	batches []*shardpb.Batch // for each shard, the next
 	tenants [2][]*merchant   // East's and West's
 	writes  int
+	used    int64 // of the disk, at the last tick
 }
 
 type merchant struct {
@@ -72,12 +73,15 @@ type merchant struct {
 	oldest, end int // of its records
 }
 
-// smallDisk reports the size of a node's disk, which the replay window follows.
-type smallDisk struct{ vfs.FS }
+// smallDisk reports the room on a node's disk, which the replay window follows.
+type smallDisk struct {
+	vfs.FS
+	node *node
+}
 
-func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	size := uint64(nodeDisk * *share)
-	return vfs.DiskUsage{AvailBytes: size, TotalBytes: size}, nil
+	return vfs.DiskUsage{AvailBytes: size - min(size, uint64(d.node.used)), TotalBytes: size}, nil
 }
 
 func startNode(b *testing.B) *node {
@@ -88,7 +92,7 @@ func startNode(b *testing.B) *node {
 	at := machine.Peer{Site: machine.East, Address: "a"}
 	m := n.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: smallDisk{vfs.Default}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share), CacheBytes: int64(nodeMemory * *share / 5),
+		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share), CacheBytes: int64(nodeMemory * *share / 5),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
@@ -254,7 +258,8 @@ func (n *node) phase(name string, length time.Duration, multiple int, delivered 
 			}
 		}
 		if n.step(); elapsed%(10*time.Second) == 0 {
-			most = max(most, n.diskUsed())
+			n.used = n.diskUsed()
+			most = max(most, n.used)
 			n.tick(func(i int, _ *Shard) uint64 { return sent[i] })
 		}
 	}

@@ -58,12 +58,13 @@ func (c *change) trim(origin pb.Region, through uint64) {
 }
 
 // Tick makes a command of a tick, adding the replay window's bound. A node's copies share a sixteenth
-// of its disk, so that a bulk load cannot fill it with entries that both regions already have.
+// of its disk, so that a bulk load cannot fill it with entries that both regions already have. They
+// get less when it is nearly full, as after a long cut, which is just when the inbox grows fastest.
 func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
 	t.LoggedBytes, s.logged = s.logged, 0
 	t.WindowBytes = math.MaxUint64
-	if disk := s.group.Pressure().DiskTotal; disk > 0 {
-		t.WindowBytes = disk / 16 / uint64(max(copies, 1))
+	if p := s.group.Pressure(); p.DiskTotal > 0 {
+		t.WindowBytes = min(p.DiskTotal/16, p.DiskFree/8) / uint64(max(copies, 1))
 	}
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
