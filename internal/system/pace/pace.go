@@ -2,7 +2,8 @@
 //
 // Go has no priorities. A compaction takes a core for as long as it runs, and on a small machine
 // that is all the difference between a quiet second and a slow one, though the work may average a
-// tenth of a core. So it is spread out: each file that the store writes makes its writer rest.
+// tenth of a core. So it is spread out: each file that the store writes makes its writer rest. And
+// it is made smaller, by reading and writing many blocks at a time (strides.go).
 package pace
 
 import (
@@ -46,7 +47,7 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	if err != nil || !strings.HasSuffix(name, ".sst") || category == vfs.WriteCategoryUnspecified {
 		return file, err
 	}
-	return &table{File: file, fs: fs, rested: time.Now()}, nil
+	return &table{File: newStrideWriter(file), fs: fs, rested: time.Now()}, nil
 }
 
 // table is written a block at a time, by a job that cannot make the next block but one meanwhile.
