@@ -14,10 +14,12 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
+- [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
 
 ## Speed and size
 
 - [The slowest percent of writes](the-slowest-percent.md): where it came from, on separate machines
+- [Handing over](handing-over.md): when one machine's link is bad, and where the half-second requests came from
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
 - [The Raft log](raft-log.md): in Pebble, or on its own

@@ -17,6 +17,10 @@ The price is that it needs whole logs, and cannot attribute a lone `DELETE`.
   Found by hand.
 - The page said that a move's log entry shows tenants "as it left them", but their `seq` is always 0. The page was changed.
 
+Four smaller reports were mended later. A region with most of its machines lost said `serving` until its lease ended. A `vouch` with no directory to
+record it said only to try again. A takeover after a lapsed lease counted the survivor's own tenants, whose epochs it raises. And a list of the ledger
+by a state that no item had read every item.
+
 **A wrong guess.** We expected a wall clock set forward to expire idempotency keys. Two hours, then 35 days: repeats still got their
 first answers, for the few minutes that we watched.
 

@@ -29,4 +29,4 @@ One round of 96 (`witness 19404`) had East frozen from before a cut until after 
 after 6 s and hung up. When East woke it read them from its sockets as if they were new, and forwarded them over the healed
 link. Every expiry inside the cluster had held; the queue was the kernel's, in front of the first clock reading. A node now
 notices that it was frozen, and for two seconds waits a moment before each write to see whether its caller has hung up
-(`api/thaw.go`). That covers HTTP and unary gRPC. The Go client keeps its stream open, and reports such a write as unknown.
+(`api/thaw.go`). That covers HTTP and unary gRPC. Streams [came later](streams-and-freezes.md).

@@ -12,6 +12,7 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 |---|---|---|
 | 1753 | **A truthful vouch for disks erased committed writes.** A copy was away while the members changed. It counted a former voter, which had no copy, toward its majority, and the one real holder was erased as left behind. | Under a vouch, heed any copy that names this one in a later roster. |
 | 793, 1538 | **Two writers after a truthful `confirm_down`.** West was isolated and taken over, then East died. West did not know, and the lease that the operator's word gave it covered its old epochs. | A region whose lease had lapsed leaves a term out, writes nothing until it has taken over, and raises its own tenants' epochs too. |
+| 206 | **Empty disks replaced the only copy of the records.** East was wiped, vouched for, and told that West was down. When they met, West was re-seeded from it, and only what was still in its log reached the ledger. | A ruler gives way to a twin that has trimmed entries which it lacks, as it already did to a rival. |
 | 1702 | **A re-seed wiped `both` writes.** The ruler came from old disks, and only the deposed region still had those entries, in its inbox. | Salvage the inbox too. |
 | 180, 3025 | A loss went unreported: the ruler's own, and one whose rejoin entry was stranded in its turn. | Record both. |
 | 1, 94, 415 | A re-seed gave a log's offsets to new entries, and its readers were not told. | Salvaged entries stay at their offsets, flagged. |
