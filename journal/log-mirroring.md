@@ -41,12 +41,14 @@ was written: a new leader has to announce itself anyway, so a leader that has he
 
 ## Lag
 
-Lag is the age of the newest heartbeat whose log end the inbox has reached. Two things that the
+Lag is the age of the newest heartbeat whose log end the inbox has reached. Three things that the
 design does not mention would make a plain version wrong:
 
 - After a cut TCP delivers old heartbeats, which look new. So each carries the sender's clock, and
   the receiver keeps a lower bound on that clock, which decays by the allowed drift.
 - A new leader has seen no heartbeat, and would report no lag in the middle of a drain. So the lag
   is replicated with the shard's tick, and the next leader starts from it.
+- A region that restarts as a whole has only that tick, from before it died. One that had been dead for 148 s
+  reported 0.25 s. So the twin's greeting says how long it has had what the inbox lacks, up to its replay window.
 
 The same lower bound gives a far write its expiry, in the clock of the process that will receive it.

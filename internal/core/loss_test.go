@@ -148,6 +148,31 @@ func TestANodeThatRestartsDuringACutKnowsHowOldItIs(t *testing.T) {
 	}
 }
 
+func TestARegionThatRestartsLearnsHowFarBehindItIs(t *testing.T) {
+	const away = 100 * time.Second
+	c := newCluster(t, manualFailover)
+	c.create("acme", west)
+	disks := c.disks(east)
+	c.kill(east)
+	c.Run(5 * time.Second)
+	c.must(west, put("acme", "a", "1", ""))
+	c.Run(away)
+	c.restartWith(east, disks)
+	most := 0.0
+	for range 2000 {
+		c.Run(5 * time.Millisecond)
+		for _, n := range c.nodes[east] {
+			for _, s := range n.core.Vitals().Led {
+				most = max(most, s.LagSeconds)
+			}
+		}
+	}
+	if most < (away-25*time.Second).Seconds() || most > (away+15*time.Second).Seconds() {
+		t.Fatalf("East lacked a write for %v, and reported at most %.1f s of lag", away, most)
+	}
+	c.converge()
+}
+
 func readLog(after uint64, mark string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east, Shard: pb.ShardOf("acme", 2), After: &after, Mark: mark}}}
 }

@@ -173,7 +173,13 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
 	news := twin.Incarnation != s.twinIncarnation
 	s.heard, s.twinRaftTerm, s.twinIncarnation, s.twinEnd = s.m.Now(), h.RaftTerm, twin.Incarnation, twin.Outbox.End
 	if !h.IsReply || news {
-		from.greet(s.hello(true))
+		reply := s.hello(true)
+		reply.Lacked, reply.LackedMs = s.shard.OldestPast(twin.Inbox.End)
+		from.greet(reply)
+	}
+	if a.Inbox.End < h.Lacked {
+		// A region that restarts as a whole has nobody else to tell it how long it was away.
+		s.lag.counted = min(s.lag.counted, s.m.Now().Add(-time.Duration(h.LackedMs)*time.Millisecond))
 	}
 	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
 		s.meeting = true

@@ -69,6 +69,17 @@ func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
 
+// OldestPast returns the earliest end of the outbox that is remembered past an offset, and at least
+// how long ago that was; or zeros. The memory is as long as the replay window.
+func (s *Shard) OldestPast(offset uint64) (end, agoMs uint64) {
+	for _, m := range s.state.Milestones {
+		if m.OutboxEnd > offset {
+			return m.OutboxEnd, s.state.AgeMs - m.AgeMs
+		}
+	}
+	return 0, 0
+}
+
 // Retains reports whether either log has entries, which ticks will in time trim.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }

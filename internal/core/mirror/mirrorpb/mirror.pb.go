@@ -130,7 +130,10 @@ type Hello struct {
 	Echo    uint64 `protobuf:"fixed64,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	IsReply bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The offset that it would accept next. That is past its inbox while batches are on their way there.
-	Expected      uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
+	Expected uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
+	// In a reply: the outbox already ended at an offset that the receiver lacks, at least so long ago.
+	Lacked        uint64 `protobuf:"varint,7,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	LackedMs      uint64 `protobuf:"varint,8,opt,name=lacked_ms,json=lackedMs,proto3" json:"lacked_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +206,20 @@ func (x *Hello) GetIsReply() bool {
 func (x *Hello) GetExpected() uint64 {
 	if x != nil {
 		return x.Expected
+	}
+	return 0
+}
+
+func (x *Hello) GetLacked() uint64 {
+	if x != nil {
+		return x.Lacked
+	}
+	return 0
+}
+
+func (x *Hello) GetLackedMs() uint64 {
+	if x != nil {
+		return x.LackedMs
 	}
 	return 0
 }
@@ -640,14 +657,16 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\"\xbc\x01\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\"\xf1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
 	"\aaccount\x18\x03 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
 	"\bis_reply\x18\x05 \x01(\bR\aisReply\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\x04R\bexpected\"\xba\x02\n" +
+	"\bexpected\x18\x06 \x01(\x04R\bexpected\x12\x16\n" +
+	"\x06lacked\x18\a \x01(\x04R\x06lacked\x12\x1b\n" +
+	"\tlacked_ms\x18\b \x01(\x04R\blackedMs\"\xba\x02\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

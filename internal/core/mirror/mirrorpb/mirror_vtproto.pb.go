@@ -69,6 +69,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Echo = m.Echo
 	r.IsReply = m.IsReply
 	r.Expected = m.Expected
+	r.Lacked = m.Lacked
+	r.LackedMs = m.LackedMs
 	if rhs := m.Account; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
 			r.Account = vtpb.CloneVT()
@@ -358,6 +360,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LackedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LackedMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Lacked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lacked))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Expected != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Expected))
@@ -913,6 +925,12 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Expected != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Expected))
 	}
+	if m.Lacked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lacked))
+	}
+	if m.LackedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LackedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1450,6 +1468,44 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Expected |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lacked", wireType)
+			}
+			m.Lacked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lacked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LackedMs", wireType)
+			}
+			m.LackedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LackedMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2729,6 +2785,44 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Expected |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lacked", wireType)
+			}
+			m.Lacked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lacked |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LackedMs", wireType)
+			}
+			m.LackedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LackedMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
