@@ -41,8 +41,7 @@ func (h *Host) probeDisk() {
 	wasFull := p.DiskFull
 	h.offLoop(func() error {
 		h.store.Release()
-		metrics := h.store.Metrics()
-		sublevels := int(metrics.Levels[0].Sublevels)
+		sublevels := h.store.depth()
 		p.Strained = sublevels >= strainedSublevels
 		p.Debt = max(0, sublevels-usualSublevels)
 		f := h.folder

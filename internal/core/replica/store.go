@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"syscall"
 
@@ -73,6 +74,13 @@ func storeOptions(memoryBytes int64) *pebble.Options {
 	// State machines compress their values once. Blocks would be compressed again by every compaction.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
+}
+
+// depth returns how many tables of the top level lie over any one key, which is what Pebble compacts by.
+// Its count of sublevels can be far more, and stay so: keys that come in order leave a staircase.
+func (s *store) depth() int {
+	top := s.Metrics().Levels[0]
+	return min(int(top.Sublevels), int(math.Round(top.FillFactor*usualSublevels)))
 }
 
 // appliedStates finds every group that has state in the store.
