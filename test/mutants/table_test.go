@@ -16,6 +16,11 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},
 	},
 	{
+		"cut the Raft log back without a checkpoint",
+		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.index {", "if false {"}},
+		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
+	},
+	{
 		"acknowledge both early",
 		[]edit{{"mirror/send.go", "case offset <= s.delivered:", "case true:"}},
 		simulator,

@@ -16,7 +16,7 @@ import (
 
 // logStore is the one append-only file, in segments, that all groups' logs are written to. It is the
 // only thing that a write waits for: the store keeps no log of its own, and after a crash the state
-// machines apply again whatever it had not flushed.
+// machines apply again whatever no checkpoint had saved.
 //
 // A segment is a run of records:
 //

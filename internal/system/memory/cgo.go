@@ -2,5 +2,5 @@
 
 package memory
 
-// Pebble takes its cache and memtables from C's allocator where there is one.
+// Pebble takes its cache from C's allocator where there is one.
 const storeIsOffHeap = true

@@ -45,7 +45,7 @@ func Share(nodes int) Bytes {
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 
-// Store is the part of a budget that goes to the store's cache and memtables.
+// Store is the part of a budget that goes to the store's caches and unsaved changes.
 func Store(budget Bytes) Bytes { return budget / 2 }
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
