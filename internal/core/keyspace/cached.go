@@ -24,14 +24,14 @@ func (s *Space) caches(key []byte) bool {
 // getBeneath gets a key that no sealed layer had when this one was open.
 func (s *Space) getBeneath(open *layer, key []byte) ([]byte, error) {
 	if !s.caches(key) {
-		return s.getSaved(key)
+		return getSaved(s.store.db, key)
 	}
 	spot := s.store.cache.open(open.realm, key)
 	value := spot.get()
 	if spot.close(); value != nil {
 		return value, nil
 	}
-	value, err := s.getSaved(key)
+	value, err := getSaved(s.store.db, key)
 	if value != nil {
 		spot = s.store.cache.open(open.realm, key)
 		defer spot.close()

@@ -11,7 +11,6 @@
 //
 //   - A batch shows all at once, at its Commit. A scan or a snapshot sees one moment.
 //   - Layers reach the disk whole, in order and durably. So after a crash a space is as it was at some Seal.
-//   - A layer is dropped only once Pebble has it and every finger (finger.go) shows it,
-//     and a reader looks at layers before it looks at Pebble.
+//   - A layer is dropped only once Pebble has it, and a reader looks at layers before it looks at Pebble.
 //   - No byte of a key or a value ever changes, so readers keep them without a copy.
 package keyspace

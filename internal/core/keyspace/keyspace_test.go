@@ -33,10 +33,9 @@ func openSpace(t testing.TB, fs vfs.FS) *Space {
 	options.EnsureDefaults()
 	db, err := pebble.Open("store", options)
 	must(t, err)
-	store := NewStore(db, options, "incoming", 1<<20, 1)
-	t.Cleanup(func() { store.Release(); must(t, db.Close()) })
+	t.Cleanup(func() { must(t, db.Close()) })
 	must(t, fs.MkdirAll("incoming", 0o700))
-	s := store.Space(everything)
+	s := NewStore(db, options, "incoming", 1<<20, 1).Space(everything)
 	s.Cache([]byte("keyb"), []byte("o"))
 	return s
 }

@@ -55,12 +55,11 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	m, saved, err := pin(s, at, s.finger)
+	m, saved, err := pin(s, at, func() (*pebble.Iterator, error) { return iterate(s.store.db, start, end) })
 	if err != nil {
 		return err
 	}
-	saved.SetBounds(start, end)
-	return errors.Join(m.merge(saved.Iterator, start, end, visit), saved.Close())
+	return errors.Join(m.merge(saved, start, end, visit), saved.Close())
 }
 
 func iterate(in pebble.Reader, start, end []byte) (*pebble.Iterator, error) {
@@ -137,11 +136,7 @@ func (n *Snapshot) Get(key []byte) ([]byte, error) {
 	if value, decided := n.moment.get(key); decided {
 		return value, nil
 	}
-	saved, err := n.saved.NewIter(nil)
-	if err != nil {
-		return nil, err
-	}
-	return seek(saved, key), saved.Close()
+	return getSaved(n.saved, key)
 }
 
 func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {

@@ -67,7 +67,6 @@ func (s *Space) Save() error {
 		if err := s.store.db.Ingest(context.Background(), t.paths); err != nil {
 			return err
 		}
-		s.store.Release()
 		s.mu.Lock()
 		s.dropOldest()
 		s.mu.Unlock()
@@ -148,7 +147,6 @@ func (s *Space) Replace(with *Tables) (err error) {
 	if err != nil {
 		return err
 	}
-	s.store.Release()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.follow(s.store.newRealm(), 0); len(s.layers) > 1; {

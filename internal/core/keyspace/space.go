@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -67,6 +68,16 @@ func (s *Space) getUnsaved(at progress, key []byte) (value []byte, open *layer) 
 		}
 	}
 	return nil, s.open()
+}
+
+func getSaved(from pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return orEmpty(bytes.Clone(value)), closer.Close()
 }
 
 func orEmpty(value []byte) []byte {

@@ -17,13 +17,12 @@ type Store struct {
 	realms  atomic.Uint64
 	tables  atomic.Uint64
 	unsaved atomic.Int64
-	fingers fingers
 }
 
 // NewStore takes an open database that nothing else writes, and an empty folder beside it for tables
 // on their way in. The seed is random, so that nobody can choose keys whose hashes collide.
 func NewStore(db *pebble.DB, options *pebble.Options, folder string, cacheBytes int64, seed uint64) *Store {
-	return &Store{db: db, options: options, folder: folder, seed: seed, cache: newCache(cacheBytes), fingers: fingers{idle: map[*Space]*finger{}}}
+	return &Store{db: db, options: options, folder: folder, seed: seed, cache: newCache(cacheBytes)}
 }
 
 // Space returns the space of a span, which no other that is in use may overlap.

@@ -61,6 +61,5 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 }
 
 func (h *Host) closeDisk() error {
-	h.store.Release()
 	return errors.Join(h.logs.close(), h.store.db.Close())
 }

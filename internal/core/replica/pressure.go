@@ -40,7 +40,6 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	wasFull := p.DiskFull
 	h.offLoop(func() error {
-		h.store.Release()
 		sublevels := h.store.depth()
 		p.Strained = sublevels >= strainedSublevels
 		p.Debt = max(0, sublevels-usualSublevels)
