@@ -28,15 +28,13 @@ const (
 	DefaultLogBudgetBytes = 4 << 30
 )
 
-// mostCacheBytes holds two million ordinary records.
-const mostCacheBytes = 512 << 20
-
 // Config is what the parts of a node are told. Each field is described where it is used.
 type Config struct {
 	FS          vfs.FS
 	Dir         string
 	Cluster     string
 	MemoryBytes int64
+	CacheBytes  int64
 	Shards      int
 
 	Founders, Far    []string
@@ -74,12 +72,11 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 	})
-	cacheBytes := min(c.MemoryBytes/6, mostCacheBytes)
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic,
 	})
 	host, err := replica.Open(m, replica.Config{
-		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes - cacheBytes, CacheBytes: cacheBytes,
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
 		Resolve: d.Resolve, Handicap: link.Unreached,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {

@@ -104,7 +104,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		url = "https://" + n.HTTP
 	}
 	return core.Start(p, core.Config{
-		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, MemoryBytes: int64(memory.Store(c.Memory)),
+		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data,
+		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,

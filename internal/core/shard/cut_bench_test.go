@@ -30,7 +30,7 @@ const (
 	nodeShards, nodeTenants, tenantRecords = 12, 10_000, 1500
 	nodeWrites                             = 3125 // a second, from each region
 	nodeReads                              = 12_500
-	nodeMemory, nodeDisk                   = 3 << 29, 8 << 30
+	nodeMemory, nodeDisk                   = 4 << 30, 8 << 30
 )
 
 // BenchmarkCutAndDrain takes one node's store through the peak, a 20-minute cut and its drain, with
@@ -92,7 +92,7 @@ func startNode(b *testing.B) *node {
 	at := machine.Peer{Site: machine.East, Address: "a"}
 	m := n.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share), CacheBytes: int64(nodeMemory * *share / 5),
+		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share / 4), CacheBytes: int64(nodeMemory * *share / 3),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()

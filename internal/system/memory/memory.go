@@ -1,4 +1,4 @@
-// Package memory divides a node's memory budget between the store and Go's heap.
+// Package memory divides a node's memory budget between the store, the cache of records and the rest of Go's heap.
 package memory
 
 import (
@@ -45,14 +45,18 @@ func Share(nodes int) Bytes {
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 
-// Store is the part of a budget that goes to the store's caches and unsaved changes.
-func Store(budget Bytes) Bytes { return budget / 2 }
+// Store is the part of a budget that goes to Pebble's blocks and to unsaved changes.
+func Store(budget Bytes) Bytes { return budget / 4 }
+
+// Cache is the part that goes to the most read records. A byte is worth more there than in a block,
+// where one such record has twenty neighbours that nobody wants.
+func Cache(budget Bytes) Bytes { return budget / 3 }
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
-// The live heap is small, since the store's memory is outside it, and by default Go would collect
-// each time that little was allocated again. Every collection shows in the slowest requests, so the
-// heap is given a fixed room for garbage instead.
+// By default Go collects each time the live heap has doubled. That is too often for a small one, since
+// every collection shows in the slowest requests, and far too seldom for one that is mostly the cache,
+// which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limit := budget - budget/16
@@ -69,7 +73,7 @@ func Govern(ctx context.Context, budget Bytes) {
 	for current := uint64(0); ; {
 		metrics.Read(live)
 		// A change stops the world, so it is made only when the room is far off.
-		percent := max(100*room/max(live[0].Value.Uint64(), 16<<20), 100)
+		percent := max(100*room/max(live[0].Value.Uint64(), 16<<20), 10)
 		if percent > current+current/2 || percent < current-current/4 {
 			current = percent
 			debug.SetGCPercent(int(percent))
