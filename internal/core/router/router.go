@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -59,6 +60,7 @@ type Router struct {
 	deadlines *machine.Deadlines
 	surveying surveying
 	farView   farView
+	library   packing.Library
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -80,7 +82,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
-	s := shard.New(r.m, g, r)
+	s := shard.New(r.m, g, r, &r.library)
 	r.shards[s.ID].Store(s)
 	r.unled[s.ID] = r.m.Now()
 	r.Mirror.Opened()

@@ -16,6 +16,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -96,7 +97,7 @@ func startNode(b *testing.B) *node {
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
-			n.shards = append(n.shards, New(m, g, unobserved{}))
+			n.shards = append(n.shards, New(m, g, unobserved{}, &packing.Library{}))
 			return n.shards[len(n.shards)-1]
 		},
 	})

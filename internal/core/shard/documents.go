@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -17,6 +18,12 @@ import (
 
 // sentDictionaries is how many a shard remembers having sent. To send one again is harmless.
 const sentDictionaries = 8
+
+// dictionaries are those that a shard has found in its own store, as they were needed.
+type dictionaries struct {
+	byID    sync.Map
+	library *packing.Library // the node's
+}
 
 // pack returns a commit as a command. The request is left as it is, since it may yet go elsewhere.
 func (s *Shard) pack(r *pb.CommitRequest) (packed *pb.CommitRequest) {
@@ -36,14 +43,14 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 	if id == 0 {
 		return nil, nil
 	}
-	if d, ok := s.dictionaries.Load(id); ok {
+	if d, ok := s.dictionaries.byID.Load(id); ok {
 		return d.(*packing.Dictionary), nil
 	}
-	d, err := packing.Parse(s.get(s.dictionaryKey(id)))
+	d, err := s.dictionaries.library.Parse(s.get(s.dictionaryKey(id)))
 	if err != nil {
 		return nil, fmt.Errorf("dictionary %08x: %w", id, err)
 	}
-	s.dictionaries.Store(id, d)
+	s.dictionaries.byID.Store(id, d)
 	return d, nil
 }
 
@@ -74,15 +81,15 @@ func (s *source) loosen(e *shardpb.Entry) {
 
 // unsent returns the dictionaries that the operations need and the outbox has not carried. One is
 // missing if a re-seed came between packing a commit and applying it.
-func (c *change) unsent(ops []*pb.Op) (dictionaries [][]byte, missing bool) {
+func (c *change) unsent(ops []*pb.Op) (needed [][]byte, missing bool) {
 	seen := slices.Clip(c.state.SentDictionaries)
 	for _, op := range ops {
 		if id := packing.Needs(op.Value); id != 0 && !slices.Contains(seen, uint32(id)) {
 			stored := c.get(c.dictionaryKey(id))
-			dictionaries, seen, missing = append(dictionaries, stored), append(seen, uint32(id)), missing || stored == nil
+			needed, seen, missing = append(needed, stored), append(seen, uint32(id)), missing || stored == nil
 		}
 	}
-	return dictionaries, missing
+	return needed, missing
 }
 
 // attachDictionaries gives an entry of the outbox those that it is the first to need.

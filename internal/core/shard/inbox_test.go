@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -35,7 +36,7 @@ func startLone(t *testing.T, region pb.Region) *lone {
 		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: 1 << 20,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			l.Shard = New(m, g, unobserved{})
+			l.Shard = New(m, g, unobserved{}, &packing.Library{})
 			return l.Shard
 		},
 	})

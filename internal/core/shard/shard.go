@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -42,7 +43,7 @@ type Shard struct {
 	filed  *sieve // of namesakes
 	logged uint64 // bytes, since it last proposed a tick
 
-	dictionaries sync.Map
+	dictionaries dictionaries
 	trainer      trainer
 
 	pending      map[uint64]func(Result)
@@ -79,7 +80,7 @@ type Result struct {
 }
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library) *Shard {
 	s := &Shard{
 		ID: uint32(group.ID()), m: m, group: group, observer: observer,
 		region: m.Self().Site.Region(), keys: group.ID().Prefix(),
@@ -88,7 +89,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer) *Shard {
 	group.Store().Cache(s.keys.table(tableRecords))
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
 	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
-	s.tenants.seed = m.Self().Life
+	s.dictionaries.library, s.tenants.seed = library, m.Self().Life
 	s.tenants.clear()
 	s.ahead.Store(&view{})
 	s.publish()

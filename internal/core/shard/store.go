@@ -1,17 +1,13 @@
 package shard
 
-import (
-	"sync"
-
-	"tidewell.dev/homeport/internal/core/keyspace"
-)
+import "tidewell.dev/homeport/internal/core/keyspace"
 
 // source reads a shard's keys from the store, a snapshot or a batch. It keeps the first error, so
 // that a caller can do its work and check once, before anything comes of it.
 type source struct {
 	keys
 	from         keyspace.Reader
-	dictionaries *sync.Map // the shard's, by ID, as they are needed
+	dictionaries *dictionaries
 	err          error
 }
 

@@ -13,8 +13,6 @@ const (
 	sampleBytes      = 128 << 10
 	// retrainAfterBytes of documents, the leader checks whether a new dictionary would do better.
 	retrainAfterBytes = 128 << 20
-	// leastGainPercent is what a new one must save, since every dictionary is kept for ever.
-	leastGainPercent = 4
 )
 
 // trainer gathers some of the documents that a leader packs.
@@ -43,23 +41,9 @@ func (s *Shard) sample(document []byte, current *packing.Dictionary) {
 		t.skip = retrainAfterBytes
 	}
 	var better *packing.Dictionary
-	s.m.Go(func() { better = improve(current, samples) }, func() {
+	s.m.Go(func() { better = s.dictionaries.library.Improve(current, samples) }, func() {
 		if t.busy = false; better != nil && s.status.Leading {
 			s.Propose(&shardpb.Command{Body: &shardpb.Command_Dictionary{Dictionary: better.Bytes()}}, func(Result) {})
 		}
 	})
-}
-
-// improve trains a dictionary, and returns it if it does better on documents that it has not seen.
-func improve(current *packing.Dictionary, samples [][]byte) *packing.Dictionary {
-	seen := len(samples) * 3 / 4
-	trained := packing.Train(samples[:seen])
-	before, after := 0, 0
-	for _, document := range samples[seen:] {
-		before, after = before+len(packing.Pack(current, document)), after+len(packing.Pack(trained, document))
-	}
-	if 100*after > (100-leastGainPercent)*before {
-		return nil
-	}
-	return trained
 }
