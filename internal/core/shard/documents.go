@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -21,8 +21,16 @@ const sentDictionaries = 8
 
 // dictionaries are those that a shard has found in its own store, as they were needed.
 type dictionaries struct {
-	byID    sync.Map
+	// found is replaced, never changed, and has the latest first. One that is lost to a race is found again.
+	found   atomic.Pointer[[]*packing.Dictionary]
 	library *packing.Library // the node's
+}
+
+func (ds *dictionaries) all() []*packing.Dictionary {
+	if found := ds.found.Load(); found != nil {
+		return *found
+	}
+	return nil
 }
 
 // pack returns a commit as a command. The request is left as it is, since it may yet go elsewhere.
@@ -43,14 +51,15 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 	if id == 0 {
 		return nil, nil
 	}
-	if d, ok := s.dictionaries.byID.Load(id); ok {
-		return d.(*packing.Dictionary), nil
+	found := s.dictionaries.all()
+	if i := slices.IndexFunc(found, func(d *packing.Dictionary) bool { return d.ID() == id }); i >= 0 {
+		return found[i], nil
 	}
 	d, err := s.dictionaries.library.Parse(s.get(s.dictionaryKey(id)))
 	if err != nil {
 		return nil, fmt.Errorf("dictionary %08x: %w", id, err)
 	}
-	s.dictionaries.byID.Store(id, d)
+	s.dictionaries.found.Store(new(append([]*packing.Dictionary{d}, found...)))
 	return d, nil
 }
 
