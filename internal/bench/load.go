@@ -19,8 +19,10 @@ import (
 
 const (
 	loadCommitBytes = 256 << 10
-	// loadBytes is about what all the generators together have under way.
-	loadBytes = 32 << 20
+	// What all the generators together have under way grows with the cluster. A tenant spends much of
+	// its turn waiting for the other region, so any fixed amount would be a fixed rate.
+	leastLoadBytes    = 32 << 20
+	loadBytesPerShard = 768 << 10
 )
 
 // load makes sure that both regions hold the data of this part's tenants.
@@ -36,6 +38,11 @@ func (r *run) load(ctx context.Context) error {
 	}
 	perCommit := min(max(loadCommitBytes/w.ValueBytes.Mean(), 1), limits.CommitOps)
 	commitBytes := 1 + min(perCommit, w.RecordsPerTenant)*w.ValueBytes.Mean()
+	status, err := r.insist(ctx, pb.East, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+	if err != nil {
+		return err
+	}
+	loadBytes := max(leastLoadBytes, loadBytesPerShard*int(status.GetStatus().GetShardCount()))
 
 	var tenants, records atomic.Int64
 	started := time.Now()
