@@ -11,8 +11,8 @@ import (
 const (
 	drainWithin = 250 * time.Second
 	// Stranded entries are more urgent. Until the last is filed this region carries the other's
-	// clients too, and has nobody to fail over to.
-	fileWithin = 45 * time.Second
+	// clients too, and has nobody to fail over to. It includes the time that the twin takes to undo them.
+	fileWithin = 50 * time.Second
 	// lastStretch is the time that is given to a backlog which is nearly due, or overdue.
 	lastStretch = 3 * time.Second
 )
@@ -31,6 +31,9 @@ type drain struct {
 // the largest falls behind at first, and must inherit the pace of those that end.
 func (s *stream) owed() float64 {
 	d, a, now := &s.drain, s.shard.Account(), s.m.Now()
+	if !s.flowing() && a.CutOpen() && s.heardWithin(lostAfter) {
+		return 0 // the twin is back, and undoing
+	}
 	if !s.flowing() || s.lag.at(now) < searchAfter {
 		*d = drain{began: now}
 		return 0
