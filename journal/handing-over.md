@@ -47,7 +47,7 @@ With the connections open, a simulated clock showed what was left. Each line is 
 | A busy shard's few hundred entries were paced like a heal's backlog | 152-158 ms, then under 146 | Up to 1,024 go like new ones |
 
 One more cause was of the handovers themselves. A node's mean sync time started again from zero after a quarter second with few syncs. So a very slow
-node looked four times faster than it was, and was given shards.
+node looked four times faster than it was, and was given shards. And a successor that had not yet heard of the slowness handed a shard back after 110 ms.
 
 ## On real processes
 
@@ -65,4 +65,5 @@ alternately, three times each. The figures are each run's slowest request, in ms
 | The same: write | 754, 737, 741 | 754, 762, 741 |
 
 With the connections open, the gain is lost in the noise. A write still waits out a stalled leader. And in the four quiet seconds before the faults, the slowest
-far write was 91, 84 and 91 ms before, but 147, 152 and 147 after. That is the size of a handover; we did not trace it.
+far write was 91, 84 and 91 ms before, but 147, 152 and 147 after. The logs of later runs show the likely reason: in both builds nodes shed shards while the data
+is loaded, and take them back in the first seconds after.

@@ -75,6 +75,7 @@ func (h *Host) watchSpeed() {
 		}
 		if p := g.muchFasterVoter(); p != nil {
 			h.m.Log().Info("this node is slow; handing over a group", "group", g.id, "to", p.name, "here", h.turnaround.mean, "there", p.turnaround)
+			p.pulse() // or it would hand the group straight back, not having heard that this node is slow
 			g.beginHandOver(p)
 			return
 		}
