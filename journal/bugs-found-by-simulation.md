@@ -35,6 +35,9 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that
   the witness never confirms. Then a survivor that lost power would always wait for an operator, which is far likelier. We kept
   the rule and [documented the wait](../docs/ownership.md). The simulator counts the word as false only if the return comes before it is over.
+- A region decides a takeover and then comes back on old disks, all of them, while the other is down. The witness confirms it by the same rule, and its
+  shards take over from what the old disks hold. Its own later writes, `both` ones too, end in the ledger, though no word was false. Seed 3442 showed it on
+  `f48dff9`. The checker has no allowance for it, so that seed fails, and is not among those kept.
 
 One that it could not find, since it always brings a region back: a shard whose ruler died for good during its re-seed
 waited for ever. A `vouch` for the disks now frees it. We did not let the failover itself do so: it may wipe half a snapshot,
