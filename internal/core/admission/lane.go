@@ -11,7 +11,7 @@ const (
 	// A backlog is a risk too. So whatever clients feel, the pace is at least slowestPace, and up to
 	// mostOwedPace it is what the backlogs' deadlines call for.
 	slowestPace  = 2500
-	mostOwedPace = 24_000
+	mostOwedPace = 48_000
 	// restingPace is where a lane starts from.
 	restingPace = 10_000
 	// burst is how much unused time a lane may save up.
