@@ -29,6 +29,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
+- [Draining a backlog](draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk
+- [What a write overwrote](what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them
 - [The client](client-and-packets.md): few packets, and no timer for each call
 
 ## Interfaces

@@ -25,3 +25,7 @@ and the 99th grew more. On the full-size cluster its first version gave 22.5 and
   A jump counts only between heartbeats that were sent close together.
 - *A rise of 10%* overshot often enough to double p99 in the package's simulated pipeline.
 - *Every stream read its whole window at the heal,* 32 MiB a node. The window for a backlog now starts at two batches, and doubles when the receiver runs dry.
+
+**Later.** The least pace became what is left over the time that is left, so that the largest backlog inherits the pace of those that end. Its deadline is 250 s,
+and it may reach 48,000 a second: by arithmetic the cell with the busiest tenant needs 28,000, which matters if one node leads all its shards.
+[Draining a backlog](draining-a-backlog.md) has what an event costs.

@@ -73,4 +73,4 @@ With the logs trimmed, 3.75 million records took 917 MiB, so 15 million take abo
 log is 0.3 GiB and the window 0.5. By arithmetic, 78 minutes of receipts at peak are 1.0 GiB, and a
 20-minute cut adds 1.8 GiB, half of it before-images. That is 7.2 of the 7.5 GiB at which writes are
 refused: it fits, with little to spare. A before-image could point to its own entry while that is still in
-the outbox; that would tie trimming to undo, and we did not build it.
+the outbox; that would tie trimming to undo, and we did not build it until [later](what-a-write-overwrote.md).
