@@ -58,7 +58,7 @@ func (g *Group) successors() []*peer {
 func (g *Group) chooseSuccessor(mustLeave bool) *peer {
 	now := g.host.now
 	for _, p := range g.successors() {
-		returns := p.name == g.placement[0] && now-p.steadySince >= steadyFor && now >= p.slowUntil && !g.moreHandicapped(p)
+		returns := p.name == g.placement[0] && now-p.steadySince >= steadyFor && !p.resting && !g.moreHandicapped(p)
 		if mustLeave || returns || g.lessHandicapped(p) {
 			return p
 		}

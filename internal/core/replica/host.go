@@ -42,6 +42,7 @@ type Host struct {
 	logs       *logStore
 	syncer     syncer
 	turnaround turnaround
+	respite    respite
 
 	saving       bool
 	retiring     bool

@@ -28,12 +28,10 @@ type peer struct {
 	heardAt     ticks // zero if it is silent
 	hearsUs     bool
 	stalled     bool
+	resting     bool
 	turnaround  time.Duration
 	handicaps   map[GroupID]uint32
 	steadySince ticks // when it last came up, or stalled
-
-	slowUntil ticks // leadership does not return to it before then
-	rest      ticks
 
 	wantedUntil ticks
 	askedUntil  ticks
@@ -112,7 +110,7 @@ func (p *peer) pulse() {
 	if p.address == (machine.Peer{}) {
 		return
 	}
-	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Resting: h.resting(), Farewell: h.closed}
 	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	if p.heardAt != 0 {
 		pulse.Hears = p.life
@@ -141,7 +139,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	if pulse.Stalled {
 		p.steadySince = h.now
 	}
-	p.compareSpeed(time.Duration(pulse.TurnaroundUs) * time.Microsecond)
+	p.turnaround, p.resting = time.Duration(pulse.TurnaroundUs)*time.Microsecond, pulse.Resting
 	p.hearHandicaps(pulse.Handicaps)
 	p.address, p.stalled = from.Peer, pulse.Stalled
 

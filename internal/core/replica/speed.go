@@ -2,12 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
 // Machines that are meant to be alike are not, and one that is three times slower than its cell
 // makes the whole cluster's slowest percent. A commit can do without a slow follower but not without
-// its leader, so a node that is much slower than a peer gives that peer its leaderships, one at a time.
+// its leader, so a node that is much slower than a peer gives that peer its leaderships, one at a time,
+// and rests. It alone decides, and says so in its pulses; peers that judged for themselves would disagree.
 const (
 	speedPeriod = second / 4
 	// A period with fewer syncs says nothing: the node is idle, or it is stalled and dealt with as such.
@@ -15,6 +17,8 @@ const (
 	// Slow is this much, and this many times a peer's.
 	slowTurnaround = 1500 * time.Microsecond
 	slowFactor     = 2.5
+	// A handover costs the group's writes more than a slow moment does, so slowness must last.
+	slowPatience = 2 * second
 	// A node looks faster once it leads nothing. So it is soon tried again, in case it was only a bad
 	// moment, but four times later after each try that fails within probation.
 	shortestRest = 2 * second
@@ -42,32 +46,50 @@ func (t *turnaround) endPeriod() {
 	*t = turnaround{mean: mean}
 }
 
-func muchSlower(a, b time.Duration) bool {
-	return b > 0 && a > slowTurnaround && float64(a) > slowFactor*float64(b)
+// respite is a time in which leadership does not return to this node.
+type respite struct {
+	until, length ticks
+	slowFor       ticks
 }
 
-func (p *peer) compareSpeed(theirs time.Duration) {
-	now := p.host.now
-	if p.turnaround = theirs; p.stalled || !muchSlower(theirs, p.host.turnaround.mean) {
-		return
-	}
+func (r *respite) extend(now ticks) {
 	switch {
-	case p.rest == 0 || now > p.slowUntil+probation:
-		p.rest = shortestRest
-	case now > p.slowUntil:
-		p.rest = min(4*p.rest, longestRest)
+	case r.length == 0 || now > r.until+probation:
+		r.length = shortestRest
+	case now > r.until:
+		r.length = min(4*r.length, longestRest)
 	}
-	p.slowUntil = now + p.rest
+	r.until = now + r.length
 }
+
+func (h *Host) resting() bool { return h.now < h.respite.until }
 
 // watchSpeed runs once a tick.
 func (h *Host) watchSpeed() {
 	if h.now%speedPeriod != 0 {
 		return
 	}
-	if h.turnaround.endPeriod(); h.turnaround.mean <= slowTurnaround {
+	h.turnaround.endPeriod()
+	if !slices.ContainsFunc(h.peerList, (*peer).muchFaster) {
+		h.respite.slowFor = 0
 		return
 	}
+	h.respite.slowFor += speedPeriod
+	announced := h.resting() // or a peer would give the group straight back
+	if h.respite.slowFor >= slowPatience || announced {
+		h.respite.extend(h.now)
+	}
+	if announced {
+		h.shedOneGroup()
+	}
+}
+
+func (p *peer) muchFaster() bool {
+	ours := p.host.turnaround.mean
+	return p.fit() && p.turnaround > 0 && ours > slowTurnaround && float64(ours) > slowFactor*float64(p.turnaround)
+}
+
+func (h *Host) shedOneGroup() {
 	for _, g := range h.sorted {
 		// The directory stays: its leader has little to do, and a new one costs the region a lease's renewal.
 		if g.lead == nil || g.lead.successor != nil || h.now < g.lead.handOverAt || g.id == DirectoryGroup {
@@ -84,7 +106,7 @@ func (h *Host) watchSpeed() {
 
 func (g *Group) muchFasterVoter() (fastest *peer) {
 	for _, p := range g.successors() {
-		if muchSlower(g.host.turnaround.mean, p.turnaround) && !g.moreHandicapped(p) && (fastest == nil || p.turnaround < fastest.turnaround) {
+		if p.muchFaster() && !g.moreHandicapped(p) && (fastest == nil || p.turnaround < fastest.turnaround) {
 			fastest = p
 		}
 	}

@@ -538,7 +538,9 @@ type Pulse struct {
 	// How long its syncs have lately taken to come back to its loop. Zero if it is idle.
 	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Of the groups that it shares with the receiver, those that it would lead badly.
-	Handicaps     []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
+	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
+	// The sender has lately been much slower than a peer, and wants no leadership back yet.
+	Resting       bool `protobuf:"varint,7,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *Pulse) GetHandicaps() []*Handicap {
 		return x.Handicaps
 	}
 	return nil
+}
+
+func (x *Pulse) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 type Handicap struct {
@@ -1022,14 +1031,15 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
-	"\aleading\x18\r \x01(\bR\aleading\"\xca\x01\n" +
+	"\aleading\x18\r \x01(\bR\aleading\"\xe4\x01\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
 	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
 	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
-	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\"8\n" +
+	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x18\n" +
+	"\aresting\x18\a \x01(\bR\aresting\"8\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06points\x18\x02 \x01(\rR\x06points\"\xe4\x01\n" +

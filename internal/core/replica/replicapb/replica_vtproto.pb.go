@@ -180,6 +180,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.Stalled = m.Stalled
 	r.Farewell = m.Farewell
 	r.TurnaroundUs = m.TurnaroundUs
+	r.Resting = m.Resting
 	if rhs := m.Handicaps; rhs != nil {
 		tmpContainer := make([]*Handicap, len(rhs))
 		for k, v := range rhs {
@@ -761,6 +762,16 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Handicaps) > 0 {
 		for iNdEx := len(m.Handicaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1346,6 +1357,9 @@ func (m *Pulse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Resting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2759,6 +2773,26 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
