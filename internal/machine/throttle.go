@@ -5,8 +5,9 @@ import "time"
 // Throttle runs a function on the loop when kicked, but at most once a gap. Under load that makes
 // batches; when idle it adds no waiting.
 type Throttle struct {
+	Gap time.Duration
+
 	m     Machine
-	gap   time.Duration
 	run   func()
 	last  Instant
 	armed bool
@@ -14,7 +15,7 @@ type Throttle struct {
 
 // NewThrottle returns a throttle of f.
 func NewThrottle(m Machine, gap time.Duration, f func()) *Throttle {
-	t := &Throttle{m: m, gap: gap}
+	t := &Throttle{m: m, Gap: gap}
 	t.run = func() {
 		t.armed, t.last = false, m.Now()
 		f()
@@ -28,7 +29,7 @@ func (t *Throttle) Kick() {
 		return
 	}
 	t.armed = true
-	if wait := t.last.Add(t.gap).Sub(t.m.Now()); wait > 0 {
+	if wait := t.last.Add(t.Gap).Sub(t.m.Now()); wait > 0 {
 		t.m.After(wait, t.run)
 	} else {
 		t.m.Soon(t.run)

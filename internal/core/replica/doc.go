@@ -3,9 +3,9 @@
 //
 // # A turn
 //
-// Messages and proposals only mark their group as touched. A turn (turn.go) then does the work of
-// all touched groups at once: it appends to the log, sends one message a peer, and applies what is
-// committed. A leader sends entries while it syncs them; acknowledgements and votes, its own
+// Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A
+// turn (turn.go) then does the work of all touched groups at once: it appends to the log, sends one
+// message a peer, and applies what is committed. A leader sends entries while it syncs them; acknowledgements and votes, its own
 // included, wait for the sync (sync.go).
 //
 // # The disk

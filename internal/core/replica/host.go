@@ -42,6 +42,8 @@ type Host struct {
 	logs       *logStore
 	syncer     syncer
 	turnaround turnaround
+	rounds     *machine.Throttle
+	proposing  []*Group // in the next round
 	respite    respite
 
 	saving       bool
@@ -84,6 +86,7 @@ const (
 func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
+	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
 
 	var err error

@@ -18,7 +18,7 @@ type leadership struct {
 	restarted bool // it has proposed a Restart
 	branched  bool // it has proposed a Branch, or needs none
 
-	proposals []byte // this turn's, as one entry's data
+	proposals []byte // this round's, as one entry's data
 	unapplied int    // bytes
 	barriers  []barrier
 	rounds    uint64

@@ -2,29 +2,19 @@ package replica
 
 import (
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/machine"
 )
 
-const (
-	// sendGap is the least time between two batches to one peer. An idle link sends at once.
-	sendGap = time.Millisecond
-	// The gap widens to this as the node slows down, since it is then short of what packets cost.
-	widestGap = 2 * time.Millisecond
-	// commitWait is how long news of a commit waits for a batch to ride in.
-	commitWait = 1500 * time.Microsecond
-	// batchBytes is the size at which a batch goes without waiting.
-	batchBytes = 1 << 20
-)
+// batchBytes is the size at which a batch goes without waiting for the end of the turn.
+const batchBytes = 1 << 20
 
 // link gathers all groups' messages to one peer into batches.
 type link struct {
 	batch   []byte
 	due     machine.Instant // when the batch must go
-	sentAt  machine.Instant
 	timerAt machine.Instant // of the earliest timer that is set, or zero
 }
 
@@ -33,9 +23,9 @@ func (p *peer) send(e envelope) {
 		return
 	}
 	h := p.host
-	due := p.sentAt.Add(min(max(sendGap, 2*h.turnaround.mean), widestGap))
+	due := h.m.Now()
 	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
-		due = h.m.Now().Add(commitWait)
+		due = due.Add(h.roundTime()) // news of a commit rides with the next round, if there is one
 	}
 	if p.batch == nil {
 		p.batch = binary.BigEndian.AppendUint64(make([]byte, 0, 2048), p.life)
@@ -70,7 +60,7 @@ func (p *peer) flushWhenDue() {
 func (p *peer) flush() {
 	if p.batch != nil {
 		p.host.m.Send(p.address, machine.TopicRaft, p.batch)
-		p.batch, p.sentAt = nil, p.host.m.Now()
+		p.batch = nil
 	}
 }
 

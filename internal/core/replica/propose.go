@@ -40,17 +40,17 @@ func (g *Group) Propose(data []byte) error {
 	case l.unapplied > unappliedBytes || g.host.syncer.full():
 		return ErrBusy
 	}
-	// One turn's proposals share an entry, and with it all that Raft spends on an entry.
+	// One round's proposals share an entry, and with it all that Raft spends on an entry.
 	if len(l.proposals)+len(data) > applyBytes {
 		g.submitProposals()
 	}
 	before := len(l.proposals)
 	if before == 0 {
 		l.proposals = append(l.proposals, kindProposals)
+		g.joinRound()
 	}
 	l.proposals = appendBytesField(l.proposals, data)
 	l.unapplied += len(l.proposals) - before
-	g.touch()
 	g.wake()
 	return nil
 }
@@ -62,6 +62,7 @@ func (g *Group) submitProposals() {
 	}
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
 	_ = g.node.Propose(l.proposals)
+	g.touch()
 	l.proposals = l.proposals[:0]
 	if cap(l.proposals) > 16<<10 {
 		l.proposals = nil

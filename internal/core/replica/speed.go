@@ -86,7 +86,7 @@ func (h *Host) watchSpeed() {
 
 func (p *peer) muchFaster() bool {
 	ours := p.host.turnaround.mean
-	return p.fit() && p.turnaround > 0 && ours > slowTurnaround && float64(ours) > slowFactor*float64(p.turnaround)
+	return p.fit() && !p.resting && p.turnaround > 0 && ours > slowTurnaround && float64(ours) > slowFactor*float64(p.turnaround)
 }
 
 func (h *Host) shedOneGroup() {

@@ -72,7 +72,6 @@ func (g *Group) collect() (job *applyJob) {
 		return nil
 	}
 	if g.lead != nil {
-		g.submitProposals()
 		g.submitBarriers()
 	}
 	if !g.node.HasReady() {
