@@ -58,7 +58,7 @@ func (r *region) choose(k *call, worst health) *node {
 			}
 		}
 	}
-	if n := quickest(copies, k.node); n != nil {
+	if n := reader(copies, k.node); n != nil {
 		return n
 	}
 	for _, nodes := range [...][]*node{copies, routes.nodes} {

@@ -35,14 +35,23 @@ func (n *node) keepsUpWith(copies []*node) bool {
 	return true
 }
 
-// quickest returns a copy that keeps up with the others: the one whose batch is about to leave, or any.
-func quickest(copies []*node, avoid *node) (chosen *node) {
+// reader returns the copy for a read. The leader has all the writes of its cell to see to, so it is
+// asked only when it is much quicker than both the others.
+func reader(copies []*node, avoid *node) *node {
 	if len(copies) == 0 {
 		return nil
 	}
-	first := rand.IntN(len(copies))
-	for i := range copies {
-		n := copies[(first+i)%len(copies)]
+	if n := quickest(copies[1:], copies, avoid); n != nil {
+		return n
+	}
+	return quickest(copies[:1], copies, avoid)
+}
+
+// quickest returns a candidate that keeps up with all the copies: the one whose batch is about to leave, or any.
+func quickest(candidates, copies []*node, avoid *node) (chosen *node) {
+	first := rand.IntN(max(1, len(candidates)))
+	for i := range candidates {
+		n := candidates[(first+i)%len(candidates)]
 		boarding := n.boarding.Load()
 		if (chosen == nil || boarding) && n != avoid && n.health() == answering && n.keepsUpWith(copies) {
 			if chosen = n; boarding {

@@ -6,12 +6,11 @@ import (
 )
 
 // A packet costs a node far more than a request in it does, so a busy client sends batches to a
-// timetable. A write can only go to the leader, and leaves soon. A read can go to any copy, so it
+// timetable. A write can only go to the leader. A read can go to any copy, so it
 // boards whichever batch is about to leave for one of them, and the copies share one timetable.
-// The gaps widen as the node's answers slow down, since it is then short of what packets cost.
 const (
-	writeGap  = time.Millisecond
-	readGap   = 2 * time.Millisecond
+	usualGap = 2 * time.Millisecond
+	// The gap between reads widens as their answers slow down, since the node is then short of what packets cost.
 	widestGap = 3 * time.Millisecond
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
 	spareBatches = 3
@@ -47,9 +46,9 @@ func (n *node) schedule(k *call) {
 	switch {
 	case n.alone(copies):
 	case k.traits.writes:
-		due = n.writes.book(now, min(max(writeGap, n.speed.get()), widestGap))
+		due = n.writes.book(now, usualGap)
 	default:
-		due = n.firstOf(copies).reads.book(now, min(max(readGap, 2*n.speed.get()), widestGap))
+		due = n.firstOf(copies).reads.book(now, min(max(usualGap, 2*n.speed.get()), widestGap))
 	}
 	if first || due < n.due {
 		n.due = due

@@ -130,12 +130,19 @@ func (r *region) until(what string, check func([]*pb.Node) bool) {
 	})
 }
 
-// holding waits until East's nodes, in order, hold so many copies, all caught up, and lead a third of them.
+// holding waits until East's nodes, in order, hold so many copies, all caught up, and every shard has a
+// leader: one of a cell of three, or two of a cell of four.
 func (r *region) holding(copies ...uint32) {
 	r.t.Helper()
 	r.until(fmt.Sprint("the nodes hold ", copies), func(nodes []*pb.Node) bool {
-		return slices.EqualFunc(nodes, copies, func(n *pb.Node, want uint32) bool {
-			return n.Copies == want && n.CopiesBehind == 0 && n.Leaders == want/3 && (want > 0 || !n.Directory)
+		var holders, leaders int
+		var held, led uint32
+		for _, n := range nodes {
+			holders, leaders = holders+int(min(n.Copies, 1)), leaders+int(min(n.Leaders, 1))
+			held, led = held+n.Copies, led+n.Leaders
+		}
+		return led == held/3 && leaders == (holders+2)/3 && slices.EqualFunc(nodes, copies, func(n *pb.Node, want uint32) bool {
+			return n.Copies == want && n.CopiesBehind == 0 && (want > 0 || !n.Directory)
 		})
 	})
 }

@@ -21,8 +21,9 @@ func TestARegionFormsOnlyWithAllItsFounders(t *testing.T) {
 	}
 	r.start(r.nodes[5])
 	r.settle()
-	for _, n := range r.list() {
-		if n.State != "up" || n.Copies != 6 || n.Leaders != 2 || n.CopiesBehind != 0 || n.Grpc != n.Name+":2" {
+	leaders := map[string]uint32{r.nodes[0].name: 6, r.nodes[3].name: 6}
+	for name, n := range r.list() {
+		if n.State != "up" || n.Copies != 6 || n.Leaders != leaders[name] || n.CopiesBehind != 0 || n.Grpc != n.Name+":2" {
 			t.Error(n)
 		}
 	}

@@ -8,7 +8,7 @@
 // An arrangement has these properties, in order of precedence:
 //   - a shard has three copies on different nodes, over as many zones as there are;
 //   - cells carry weight in proportion to what they can hold, and a cell's nodes share its copies
-//     and leaders evenly;
+//     evenly, while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
 package placement
 
@@ -52,7 +52,7 @@ func Arrange(nodes []Node, groups []Group) [][]string {
 		share(cells, shards)
 		for _, c := range cells {
 			r.spreadCopies(c)
-			spreadLeaders(c)
+			gatherLeaders(c)
 		}
 		last := goal
 		goal = make([][]string, len(shards))

@@ -67,13 +67,15 @@ func copied(from, to [][]string) (n int) {
 	return n
 }
 
-func TestNewRegionsAreEvenAndHaveFewPeers(t *testing.T) {
-	for _, c := range []struct{ nodes, shards, peers int }{
-		{1, 8, 0}, {2, 8, 1}, {3, 64, 2}, {4, 64, 3}, {5, 64, 4}, {7, 64, 3}, {8, 64, 3}, {12, 96, 2}, {100, 1024, 3}, {1000, 4096, 3},
+func TestNewRegionsAreEvenAndHaveFewPeersAndLeaders(t *testing.T) {
+	for _, c := range []struct{ nodes, shards, peers, leaders int }{
+		{1, 8, 0, 1}, {2, 8, 1, 1}, {3, 64, 2, 1}, {4, 64, 3, 2}, {5, 64, 4, 3}, {7, 64, 3, 3}, {8, 64, 3, 4},
+		{12, 96, 2, 4}, {100, 1024, 3, 34}, {1000, 4096, 3, 334},
 	} {
 		nodes := plain(c.nodes)
 		got := count(nodes, fresh(nodes, c.shards))
-		if spread(got.copies) > 1 || spread(got.leaders) > 1 || slices.Max(got.peers) > c.peers {
+		leaders := len(slices.DeleteFunc(slices.Clone(got.leaders), func(led int) bool { return led == 0 }))
+		if spread(got.copies) > 1 || leaders > c.leaders || slices.Max(got.peers) > c.peers {
 			t.Errorf("%d nodes, %d shards: %+v", c.nodes, c.shards, got)
 		}
 	}
@@ -131,8 +133,8 @@ func TestAHeavyShardGetsRoom(t *testing.T) {
 	if !slices.Equal(after[0], groups[0].Nodes) {
 		t.Errorf("the heavy shard itself moved, to %v", after[0])
 	}
-	if got := count([]Node{{Name: after[0][0]}}, after); got.copies[0] != 8 || got.leaders[0] != 1 {
-		t.Errorf("its leader has %d copies and leads %d; want 8 and 1", got.copies[0], got.leaders[0])
+	if got := count([]Node{{Name: after[0][0]}}, after); got.copies[0] != 8 {
+		t.Errorf("its leader has %d copies, want 8", got.copies[0])
 	}
 }
 

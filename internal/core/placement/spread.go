@@ -31,20 +31,17 @@ func (r *region) spreadCopies(c *cell) {
 	})
 }
 
-// spreadLeaders evens out who leads the cell's shards.
-func spreadLeaders(c *cell) {
-	load := map[int]int{}
+// gatherLeaders has as few nodes as it can lead the cell's shards, and those that already lead the most.
+// A leader's shards share its rounds, its clients' packets and its link to the other region, so three
+// leaders would need three times as many of each. The others are left free to serve reads.
+func gatherLeaders(c *cell) {
+	led := map[int]int{}
 	for _, s := range c.shards {
-		load[s.nodes[0]] += s.weight
+		led[s.nodes[0]]++
 	}
-	level(c, load, func(s *shard, from, to int) bool {
-		at := slices.Index(s.nodes, to)
-		if s.nodes[0] != from || at < 0 {
-			return false
-		}
-		s.nodes[0], s.nodes[at] = to, from
-		return true
-	})
+	for _, s := range c.shards {
+		slices.SortFunc(s.nodes, func(a, b int) int { return cmp.Or(cmp.Compare(led[b], led[a]), cmp.Compare(a, b)) })
+	}
 }
 
 // level passes load from heavier nodes to lighter ones for as long as that narrows a gap. The
