@@ -112,7 +112,10 @@ func tune(socket *net.TCPConn) error {
 		return err
 	}
 	var optionErr error
-	err = raw.Control(func(fd uintptr) { optionErr = giveUpAfter(int(fd), deadAfter) })
+	err = raw.Control(func(fd uintptr) {
+		neverPause(int(fd))
+		optionErr = giveUpAfter(int(fd), deadAfter)
+	})
 	// Keep-alives are only for a connection that no route would close, and so they are rare.
 	return errors.Join(err, optionErr, socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 3 * idlePeriod}))
 }

@@ -9,3 +9,6 @@ import (
 func giveUpAfter(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(d.Seconds()))
 }
+
+// neverPause has nothing to do where there is no BBR.
+func neverPause(int) {}
