@@ -24,12 +24,17 @@ const (
 	comfortable = 0.6
 )
 
-// Govern sets GOMAXPROCS until ctx ends, never above what it was. It leaves a two-core machine
-// alone: there the network takes much of one core, and a single thread that waits for it stops everything.
+// Govern sets GOMAXPROCS until ctx ends, never above what it was. A two-core machine is the
+// exception, and gets three threads. There the kernel takes much of both cores, and Go looks at the
+// network only with a thread that has nothing else to do.
 func Govern(ctx context.Context) {
 	g := governor{most: runtime.GOMAXPROCS(0)}
 	g.threads = g.most
 	defer runtime.GOMAXPROCS(g.most)
+	if g.most == 2 && runtime.NumCPU() == 2 {
+		runtime.GOMAXPROCS(3)
+		<-ctx.Done()
+	}
 	for began, spent := time.Now(), cpuTime(); ctx.Err() == nil && g.most > 2; {
 		time.Sleep(period)
 		took, used := time.Since(began), cpuTime()-spent
