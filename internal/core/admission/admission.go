@@ -70,8 +70,8 @@ type Conditions struct {
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed, otherwise: unnoticed}}
-	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, pace: restingPace}
-	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: &Lane{control: c, pace: restingPace}}
+	c.Live, c.Spare = &Lane{control: c}, c.pacedLane(restingSparePace)
+	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane(restingExcessPace)}
 	return c
 }
 

@@ -18,7 +18,7 @@ const (
 	fastestRise  = 1.04
 	hardestBrake = 0.75
 	// unwatchedRise is for a period in which no client wrote.
-	unwatchedRise = 1.25
+	unwatchedRise = 1.5
 )
 
 // comfort compares the latency of clients' writes with what it is when nothing waits to be admitted.
