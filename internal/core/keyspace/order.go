@@ -6,7 +6,7 @@ import (
 )
 
 // sortedAtOnce is how many new keys are worth sorting. A scan goes through all that are not yet
-// sorted, which takes a few microseconds; to sort so many takes about half a millisecond.
+// sorted, which takes a few microseconds; to sort so many takes about a millisecond.
 const sortedAtOnce = 2048
 
 // order is a layer's keys. A copy of it can be used without a lock.

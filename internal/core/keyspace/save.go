@@ -3,30 +3,9 @@ package keyspace
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 )
-
-// A section is the keys that start with the same few bytes. A large layer is saved as a table for
-// each, with its range deletions in tables of their own. Pebble puts an ingested table as deep as it
-// overlaps nothing, so what is added to the end of a log goes to the last level at once, and is never
-// compacted.
-const (
-	sectionBytes    = 4
-	largeLayerBytes = 1 << 20
-)
-
-// SpanPolicy has compactions end their tables with a section too. One that reached across a log
-// would keep the log's next table from the last level.
-func SpanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	end = make([]byte, sectionBytes)
-	copy(end, first)
-	binary.BigEndian.PutUint32(end, binary.BigEndian.Uint32(end)+1)
-	return pebble.SpanPolicy{}, end, nil
-}
 
 // Unsealed returns about how many bytes of memory the changes since the last Seal take.
 func (s *Space) Unsealed() int {
@@ -95,43 +74,6 @@ func (s *Space) write(l *layer, keys []ref, t *Tables) error {
 		}
 	}
 	return t.Finish()
-}
-
-// sectioner ends tables where sections and range deletions end.
-type sectioner struct {
-	*Tables
-	cuts     bool
-	section  []byte
-	dropping []byte // the end of the range deletion that the table began with
-}
-
-func (w *sectioner) deleteRange(start, end []byte) {
-	w.cut()
-	w.dropping = end
-	if table := w.table(); table != nil {
-		w.err = table.DeleteRange(start, end)
-	}
-}
-
-// put writes a key's value, or its deletion.
-func (w *sectioner) put(key, value []byte) {
-	section := key[:min(len(key), sectionBytes)]
-	inRange := bytes.Compare(key, w.dropping) < 0
-	if !inRange && (w.dropping != nil || !bytes.Equal(section, w.section)) {
-		w.cut()
-		w.section, w.dropping = section, nil
-	}
-	if value != nil {
-		w.Set(key, value)
-	} else if !inRange && w.table() != nil {
-		w.err = w.table().Delete(key)
-	}
-}
-
-func (w *sectioner) cut() {
-	if w.cuts {
-		w.endTable()
-	}
 }
 
 // Replace swaps the space's keys for those of some finished tables, or for none, atomically and durably.
