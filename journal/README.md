@@ -23,6 +23,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
 - [The Raft log](raft-log.md): in Pebble, or on its own
+- [A store without a memtable](no-memtable.md): recent changes in a hash table, and whole tables for Pebble
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers
 - [What a node pays for size](what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000

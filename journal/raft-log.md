@@ -29,7 +29,7 @@ finished at 20,000 a second p99 was 262 ms in Pebble and 524 ms on its own.
   report the last roster that they know to be *committed*, and sync that knowledge.
 - One group with no quorum would pin the oldest segment for all. Its unapplied entries are written again.
 - Without a log, Pebble's quick way of ingesting a snapshot is not durable, and its other way holds up
-  every write until a flush. We flush first, off the loop, while the copy is frozen.
+  every write until a flush. We flush first, off the loop, while the copy is frozen. (Later [the memtable went too](no-memtable.md).)
 
 Damage needed no code of its own. The log is read up to its first bad record, and what is left is an
 [old disk](old-and-empty-disks.md), which every start assumes anyway.
