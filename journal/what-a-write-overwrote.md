@@ -44,5 +44,8 @@ All that it could still save is the reads of a cut, and the smaller part of the 
 ## What could go wrong
 
 Three planted bugs cover the new rules: trimming an entry that is referred to, and making a checkpoint or a snapshot without the undos that wait.
-Copies store an undo at different moments, so one may keep a reference where another keeps a copy. That never shows: a reference into the same
-stranding is above the floor at every such moment, and any other is followed before the write is filed.
+Copies store an undo at different moments. At first each went by the floor of that moment, so one could keep a reference where another kept a copy,
+and we argued that this never shows, since records and ledger come out the same. **That was wrong**, and a review found it. A step of a rejoin ends
+by the bytes it has read, those of followed references included. So copies could need different numbers of steps, and the leader would rejoin and take
+writes that a follower, still undoing, refused. The simulator never undoes a megabyte. An undo now goes by the floor at its write, and is the same on
+every copy (`TestCopiesUndoAlikeWheneverTheyMadeCheckpoints`).

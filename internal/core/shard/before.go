@@ -14,7 +14,8 @@ import (
 // waits in memory, and a record that is only on disk is left unread meanwhile. It stays there until
 // the next checkpoint, before which Settle stores every undo that is still waiting.
 //
-// When an undo is stored differs from copy to copy. What it says does not.
+// When an undo is stored differs from copy to copy. What it says must not, down to the byte: the steps
+// of a rejoin end by how much they have read, and every copy must take the last step together.
 const (
 	mostWaitingRecords = 1024
 	mostWaitingBytes   = 1 << 20
@@ -28,6 +29,7 @@ type before struct{ stored, unread []byte }
 // waitingUndo is one that is not yet stored.
 type waitingUndo struct {
 	offset     uint64
+	floor      uint64 // at the write
 	lastOrigin pb.Region
 	lastOffset uint64
 	before     []before
@@ -106,9 +108,9 @@ func (c *change) storeOldestUndo() {
 			b.stored, err = c.batch.Saved(b.unread)
 			c.check(err)
 		}
-		undo.Before[i] = b.stored
+		undo.Before[i] = u.abridge(c.here, b.stored)
 	}
-	c.storeUndo(u.offset, undo)
+	c.add(&c.shard.tails.undo, u.offset, codec.Encode(undo))
 }
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the copies.

@@ -65,7 +65,7 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
-	undo := waitingUndo{lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
+	undo := waitingUndo{floor: c.account.UndoFloor, lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	c.supersedeNamesakes(e)
 	c.attachDictionaries(e)
 	undo.offset = c.append(e)

@@ -32,14 +32,13 @@ func reference(stored []byte) (record, bool) {
 	return r, len(stored) > 0 && len(r.packed) == 0
 }
 
-func (c *change) storeUndo(offset uint64, undo *shardpb.Undo) {
-	for i, stored := range undo.Before {
-		r := parseRecord(stored)
-		if r.origin == c.here && r.offset > c.account.UndoFloor && offset-r.offset <= farthestReference && len(undo.Before) <= mostReferences {
-			undo.Before[i] = stored[:len(stored)-len(r.packed)]
-		}
+// abridge returns an overwritten record as the undo keeps it: as a reference, if it may be one.
+func (u *waitingUndo) abridge(here pb.Region, stored []byte) []byte {
+	r := parseRecord(stored)
+	if r.origin == here && r.offset > u.floor && u.offset-r.offset <= farthestReference && len(u.before) <= mostReferences {
+		return stored[:len(stored)-len(r.packed)]
 	}
-	c.add(&c.shard.tails.undo, offset, codec.Encode(undo))
+	return stored
 }
 
 // dropUndos removes the stored ones that the floor has passed.
@@ -49,7 +48,7 @@ func (c *change) dropUndos() {
 		c.drop(c.undos(), state.UndosDropped, a.UndoFloor)
 		state.UndosDropped = a.UndoFloor
 	}
-	// An undo refers only above the floor of its time. So once all that were made before some
+	// An undo refers only above the floor at its write. So once all that were made before some
 	// moment are dropped, nothing refers to what was then delivered.
 	if a.UndoFloor >= state.NotedEnd {
 		state.Unreferenced, state.NotedFloor, state.NotedEnd = state.NotedFloor, a.UndoFloor, a.Outbox.End

@@ -57,13 +57,14 @@ func (l *lone) age(delivered uint64) {
 	}
 }
 
-func (l *lone) rejoin(ruler *lone) {
+func (l *lone) rejoin(ruler *lone) (steps int) {
 	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler.Account().CloneVT(), Echo: l.Account().Incarnation}}})
-	for l.Account().Phase == ownership.Phase_PHASE_UNDOING {
+	for ; l.Account().Phase == ownership.Phase_PHASE_UNDOING; steps++ {
 		l.do(UndoStep())
 	}
 	ruler.deliver(l, ruler.Account().Outbox.End)
 	l.deliver(ruler, l.Account().Outbox.End)
+	return steps
 }
 
 func TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo(t *testing.T) {
@@ -167,5 +168,33 @@ func TestLargeWritesAreUndoneAfterSmallOnes(t *testing.T) {
 		if got := east.get(fmt.Sprint(i)); got != "" {
 			t.Errorf("the undo left %d bytes in record %d", len(got), i)
 		}
+	}
+}
+
+// One copy makes a checkpoint before a write is delivered, and another after. A step of an undo that
+// took them unequally far would have one of them rejoin, and take writes, while the other refused them.
+func TestCopiesUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
+	const records = 12
+	var steps []int
+	for _, early := range []bool{true, false} {
+		east, west := twins(t)
+		random := rand.NewChaCha8([32]byte{})
+		document := make([]byte, undoStepBytes/records/2)
+		east.putAll(records, func(i int) (string, string) {
+			_, _ = random.Read(document)
+			return fmt.Sprint(i), fmt.Sprintf(`"%x"`, document)
+		})
+		cut := east.Account().Outbox.End
+		east.putAll(records, func(i int) (string, string) { return fmt.Sprint(i), "1" })
+		if b := east.group.Store().Batch(); early && east.Settle(b) == nil {
+			b.Commit()
+		}
+		east.deliver(west, cut)
+		east.age(cut)
+		west.takeOver()
+		steps = append(steps, east.rejoin(west))
+	}
+	if steps[0] != steps[1] {
+		t.Errorf("one copy took %d steps to undo, and the other %d", steps[0], steps[1])
 	}
 }
