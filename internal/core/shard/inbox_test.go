@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,5 +145,16 @@ func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
 		if response.GetListStranded() == nil {
 			t.Errorf("a list of %v was answered %v", state, response)
 		}
+	}
+}
+
+func TestAReaderPastTheCutIsToldWhereItIs(t *testing.T) {
+	_, west := twins(t)
+	west.takeOver()
+	west.write("") // which publishes only the ends of the logs
+	cut := west.Account().Cut
+	response, _ := west.Read(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East, After: new(cut + 1)}}})
+	if e := response.GetError(); e.GetCode() != pb.Code_CODE_STRANDED || !strings.Contains(e.Detail, fmt.Sprintf("at offset %d,", cut)) {
+		t.Fatalf("the cut is at %d, and the answer is %v", cut, response)
 	}
 }

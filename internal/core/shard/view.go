@@ -30,7 +30,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.ready, v.leading = s.status.Ready, s.status.Leading
 	} else {
 		v.Account = &ownership.Account{
-			Region: a.Region, Term: a.Term, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
+			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}
