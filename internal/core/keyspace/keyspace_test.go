@@ -287,3 +287,57 @@ func TestWhatIsAddedToALogIsNeverCompacted(t *testing.T) {
 		t.Fatalf("only %d bytes went straight to the last level", last.TableBytesIngested)
 	}
 }
+
+// Each batch writes some keys, or now and then drops them all, under a cache that is always wrapping around.
+func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
+	const keys, batches, dropEvery = 400, 2000, 500
+	s := openSpace(t, vfs.NewMem())
+	s.store.cache = newCache(0)
+	key := func(k int) []byte { return fmt.Append(nil, "m", k) }
+	value := func(n uint64, k int) []byte {
+		return append(binary.BigEndian.AppendUint64(nil, n), bytes.Repeat(key(k), 40)...)
+	}
+
+	var written [keys]atomic.Uint64 // by which batch, at least
+	var begun atomic.Uint64
+	read := func() {
+		k := rand.IntN(keys)
+		least := written[k].Load()
+		got, err := s.Get(key(k))
+		if dropped := begun.Load() / dropEvery * dropEvery; err != nil || got == nil && least > dropped {
+			t.Errorf("key %d of batch %d is gone (%v)", k, least, err)
+		} else if got != nil && (binary.BigEndian.Uint64(got) < least || !bytes.Equal(got[8:], value(0, k)[8:])) {
+			t.Errorf("after batch %d, key %d held %.20q", least, k, got)
+		}
+	}
+	var others sync.WaitGroup
+	for _, work := range []func(){read, read, read, func() { _ = s.Save() }} {
+		others.Go(func() {
+			for begun.Load() <= batches && !t.Failed() {
+				work()
+				runtime.Gosched()
+			}
+		})
+	}
+	for n := begun.Add(1); n <= batches; n = begun.Add(1) {
+		b, changed := s.Batch(), rand.Perm(keys)
+		if n%dropEvery == 0 {
+			b.DeleteRange([]byte("m"), []byte("n"))
+		} else {
+			changed = changed[:4]
+			for _, k := range changed {
+				b.Set(key(k), value(n, k))
+			}
+		}
+		b.Commit()
+		for _, k := range changed {
+			written[k].Store(n)
+			read()
+		}
+		if n%20 == 0 {
+			s.Seal()
+			must(t, s.Save())
+		}
+	}
+	others.Wait()
+}
