@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +80,30 @@ func TestDamageIsHealedFromOtherCopies(t *testing.T) {
 				c.settle()
 			}
 		})
+	}
+}
+
+func TestADamagedManifestIsReportedOnce(t *testing.T) {
+	c := running(t, 3, 1)
+	var said bytes.Buffer
+	c.Logs = slog.NewTextHandler(&said, nil)
+	b := c.node("b")
+	for _, damaged := range []bool{false, true, false} {
+		c.write(60)
+		b.lists[0].group.seal()
+		if err := b.lists[0].group.keys.Save(); err != nil {
+			t.Fatal(err)
+		}
+		c.kill(b)
+		if data := b.file(t, slices.Max(b.files(t, storeFolder, "MANIFEST-"))); damaged {
+			data[len(data)-1] ^= 0x10
+		}
+		said.Reset()
+		c.start(b)
+		c.settle()
+		if strings.Contains(said.String(), "is damaged") != damaged {
+			t.Fatalf("damaged: %v, but the nodes said:\n%s", damaged, &said)
+		}
 	}
 }
 

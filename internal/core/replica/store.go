@@ -39,7 +39,7 @@ func openStore(m machine.Machine, f *folder, c Config) (*store, error) {
 	}
 	options.EnsureDefaults()
 	var err error
-	s.db, err = pebble.Open(f.path(storeFolder), options)
+	s.db, err = openPebble(f.path(storeFolder), options, m.Log())
 	// Pebble does not mark every kind of damage as such: a file may be missing, or fail to parse. What
 	// is certainly not damage is a refusal by the operating system.
 	if errno, refused := errors.AsType[syscall.Errno](err); err != nil && (!refused || errno == syscall.ENOENT) {
