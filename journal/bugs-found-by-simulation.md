@@ -28,6 +28,23 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
 | 113, 153 | A hello that left before a re-seed ended started it again, five times a second for 25 s. | Ask whether the inbox has the salvage's entry, which stays true. |
 | 2002, 2142 | A twin came back with empty disks and a lower Raft term. Its hellos were dropped as a replaced leader's, while its heartbeats kept that belief alive. | Always hear the node that is the twin. |
 
+## A decision is not a takeover
+
+Seed 3442, on `a77517d`: West decides a takeover. In the five seconds before its shards carry it out, it acknowledges `both` writes. It then comes back
+on disks that have the decision and lack those writes, while East is down. The witness confirmed it, its shards took over, and East was re-seeded from
+them. No word was false, yet the writes ended in the ledger, and meanwhile their tokens said `lost`. That breaks P6, and the promise of `both`.
+
+| Mend | Why not |
+|---|---|
+| The ruler yields on meeting a twin that has more of its log | It has given wrong answers by then |
+| The decision names every shard's position | Shards go on exchanging entries after it |
+| An allowance in the checker | The system can wait instead |
+
+So the witness now confirms only the decision. A restarted shard goes on alone if its own disks hold the takeover: its cut is then fixed, and a twin
+that has more of its log takes the shard back. Any other waits for its twin or a `vouch`. A region that restarted just before its decision always had
+to; that time now ends at the shard's takeover instead, a moment later, or five seconds later after an order. `TestTheSurvivorRestartsAsAWhole` restarted
+West inside that time and demanded that it go on. It is now two tests, one for each side of the takeover.
+
 ## Not mended
 
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
@@ -35,9 +52,6 @@ and its profile is flat: a third is Raft's turns and the applying of entries.
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that
   the witness never confirms. Then a survivor that lost power would always wait for an operator, which is far likelier. We kept
   the rule and [documented the wait](../docs/ownership.md). The simulator counts the word as false only if the return comes before it is over.
-- A region decides a takeover and then comes back on old disks, all of them, while the other is down. The witness confirms it by the same rule, and its
-  shards take over from what the old disks hold. Its own later writes, `both` ones too, end in the ledger, though no word was false. Seed 3442 showed it on
-  `f48dff9`. The checker has no allowance for it, so that seed fails, and is not among those kept.
 
 One that it could not find, since it always brings a region back: a shard whose ruler died for good during its re-seed
 waited for ever. A `vouch` for the disks now frees it. We did not let the failover itself do so: it may wipe half a snapshot,

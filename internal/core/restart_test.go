@@ -82,3 +82,47 @@ func TestANodeWithNoCopyShowsNoLessAfterARestart(t *testing.T) {
 		equal(c, "the record after the restart", string(c.doAt(outsider, get("acme", "a", "")).GetGet().GetValue()), "2")
 	}
 }
+
+// The witness can confirm the decision, but only East knows whether the shards' logs are whole.
+func TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", west)
+	c.must(west, failover(east))
+	old := c.disks(west)
+	write := put("acme", "a", "1", "")
+	write.GetCommit().Both = true
+	token := c.must(west, write).GetCommit().Token
+	c.kill(east)
+	c.restartWith(west, old)
+	c.Run(20 * time.Second)
+	c.expect(pb.Code_CODE_FENCED, west, get("acme", "a", token))
+
+	c.start(east)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.must(region, get("acme", "a", token))
+	}
+}
+
+func TestARulerThatRestartsBeforeItsTakeoverCanBeVouchedFor(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.must(west, failover(east))
+	c.kill(east)
+	c.restartWith(west, c.disks(west))
+	c.Run(20 * time.Second)
+	equal(c, "the state", c.status(west).State, "fenced")
+	c.must(west, vouch("region"))
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", "1", ""))
+}
+
+// The witness's word is enough for shards that have their takeover on their disks.
+func TestARulerThatRestartsAfterItsTakeoverGoesOn(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.restartWith(west, c.disks(west))
+	c.eventually("west writes again", func() bool { return c.do(west, put("acme", "a", "1", "")).GetCommit() != nil })
+}

@@ -210,8 +210,22 @@ func (r *run) decided(survivor pb.Region) {
 func TestTheSurvivorRestartsAsAWhole(t *testing.T) {
 	r := start(t, local.Options{})
 	last, _ := r.loseEast()
-	r.decided(west)
+	r.status(west, "has taken over in every shard", func(s *pb.StatusResponse) bool {
+		return s.ShardsSilent == 0 && !slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Term < 2 })
+	})
 	r.kill("west")() // the witness, which still holds its vote, confirms it
+	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
+	r.finishAfter(1)
+	r.requireStranded(eastShop, last)
+}
+
+// A shard that has yet to take over cannot tell its disks from old ones, so it needs an operator's word.
+func TestTheSurvivorRestartsAsAWholeAtItsDecision(t *testing.T) {
+	r := start(t, local.Options{})
+	last, _ := r.loseEast()
+	r.decided(west)
+	r.kill("west")()
+	r.must(west, vouch("region"))
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	r.finishAfter(1)
 	r.requireStranded(eastShop, last)

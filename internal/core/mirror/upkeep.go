@@ -47,17 +47,20 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
 	}
-	// With the twin gone, an operator's word or the region's own takeover stands in for the twin's.
-	// Only the operator's will do for a shard that has nothing.
-	alone := twinGone && (standing.Vouched || ruling && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	due := ruling && uint64(term) > a.Term
+	// With the twin gone, an operator's word or the shard's own takeover stands in for the twin's. The
+	// region's decision does not: disks from before the takeover may lack what the twin has had from them,
+	// and would cut it off. Only a rejoin, which compared the logs, may be overridden without a vouch.
+	compared := !due || a.CatchingUp() && !standing.Elected
+	alone := twinGone && (standing.Vouched || ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		s.undo()
 	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
-	case ruling && uint64(term) > a.Term && (a.Readable() || alone && a.MayTakeOver()):
+	case due && (a.Readable() || alone && a.MayTakeOver()):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
-	case ruling && uint64(term) > a.Term && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
+	case due && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
 		takeover := &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason, VouchedIncarnation: s.m.Random() | 1}
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
