@@ -19,6 +19,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 ## Speed and size
 
 - [The slowest percent of writes](the-slowest-percent.md): where it came from, on separate machines
+- [One leader a cell](one-leader-a-cell.md): a third of the packets and syncs; BBR; and trying to give Go priorities
 - [Handing over](handing-over.md): when one machine's link is bad, and where the half-second requests came from
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
