@@ -36,7 +36,11 @@ At a quarter of a node; three runs, side by side on a busy machine. The last two
   disk went from 5.8 to 5.2 GB at the heal, and from 6.3 to 5.6 at its fullest. That is an average node with half an hour of receipts; the one with the busiest tenant holds more.
 
 The drain of `make compare`, on eight cores of a quiet machine, in turn: 101,000, 123,000 and 136,000 events a second on 0e82cda, and 195,000, 228,000 and 216,000 on 3a5fe92,
-which has all that day's work. It lasts about four seconds now, and is still gathering speed for most of them. A faster start would improve that figure and no real drain, so we left it.
+which has much other work in it too.
+
+So short a drain is mostly its start. When one node came to lead all of a cell's shards, it had one node's starting pace where there had been three, and
+that pace had been braked during the cut, for slowness that it had no part in. It now starts at 30,000, is not braked while idle, and rises by half in a period when no client writes:
+163,000, 216,000 and 195,000 a second before (8e30741), and 242,000, 258,000 and 241,000 after (d7c1460). A drain of minutes gains nothing by that.
 
 ## Found on the way
 
