@@ -45,6 +45,13 @@ that has more of its log takes the shard back. Any other waits for its twin or a
 to; that time now ends at the shard's takeover instead, a moment later, or five seconds later after an order. `TestTheSurvivorRestartsAsAWhole` restarted
 West inside that time and demanded that it go on. It is now two tests, one for each side of the takeover.
 
+## The same term twice
+
+The mend for seed 206 made a ruler yield only to a twin of a lower term. Reading it again showed the case that it left: with two sites, a wiped region
+has forgotten its last takeover, so its next has the same term. If the whole region hears of that first, and its own hellos are lost, it is re-seeded from nothing.
+No seed had found it; `TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy` lost its write until equal terms yielded too. The model `reseed` could
+not have found either, since it trimmed a log only past the budget. It now trims delivered entries as well, and breaks without the rule.
+
 ## Not mended
 
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.

@@ -18,6 +18,7 @@ mtype:rule = {
 	new_incarnation,   // and starts a new incarnation of its log
 	token_incarnation, // a token names the incarnation
 	compare_logs,      // it is confirmed only if it has all that the other has of its log
+	yields,            // a ruler gives way to a shard that has trimmed what it lacks
 	undo_floor,        // a deposed shard is re-seeded if it can no longer undo back to the cut
 	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
 	salvage_first,     // it hands over what it holds past the cut before it is wiped
@@ -39,6 +40,8 @@ byte incarnations;
 #define Reseeding(s)       (s.phase == salvaging || s.phase == seeding)
 #define Lacks              (Keeps(compare_logs) && !Extends(me.outbox, twin.inbox) || me.inbox.end < twin.outbox.trimmed)
 #define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks && me.inbox.end >= twin.salvagedAt)
+#define Behind(s, of)      (s.inbox.end < of.outbox.trimmed)
+#define Yields(s, r, to)   (Keeps(yields) && s.term >= to.term && s.phase == sound && CutOpen(s, r) && to.phase == sound && Behind(s, to) && !Behind(to, s))
 #define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
 
 // Account.Meet, of internal/core/ownership.
@@ -56,9 +59,11 @@ mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver 
 	twin.term == me.term && (Reseeding(me) || Intact && me.cut == twin.cut) -> Confirm : reseed))
 #define Meet ( \
 	twin.phase == surrendered -> MeetSurrender : ( \
+	Yields(me, _pid, twin) -> surrender : ( \
+	Yields(twin, 1 - _pid, me) -> carryOn : ( \
 	twin.term >= me.term && CutOpen(twin, 1 - _pid) -> MeetRuler : ( \
 	me.phase == surrendered -> SurrenderTo : ( \
-	twin.term > me.term || twin.term == me.term && (Reseeding(me) || !Reseeding(twin) && Lacks) -> surrender : Confirm))))
+	twin.term > me.term || twin.term == me.term && (Reseeding(me) || !Reseeding(twin) && Lacks) -> surrender : Confirm))))))
 
 #define giveUp(p) me.hollow = me.hollow || me.phase == undoing; me.phase = p
 
@@ -129,6 +134,10 @@ active [2] proctype region() {
 		:: else
 		fi;
 		printf("%d drops what it kept through entry %d\n", _pid, me.undoFloor)
+	}
+	:: d_step {
+		!calm && me.outbox.trimmed < me.undoFloor && trimmed && Readable(me) && twin.term == me.term && twin.inbox.end >= me.undoFloor && Extends(me.outbox, twin.inbox) ->
+		me.outbox.trimmed = me.undoFloor; printf("%d trims those entries too\n", _pid)
 	}
 
 	// East's disks go back. Without a copy, they go back to nothing.

@@ -78,6 +78,40 @@ func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 	}
 }
 
+// West has forgotten its first takeover, so its second has the same term. East hears of it before it is heard itself.
+func TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy(t *testing.T) {
+	c := newCluster(t, twoSites, func(config *core.Config) { config.LogRetention = 2 * time.Second })
+	c.create("acme", east)
+	kept := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	c.Run(time.Second)
+	c.kill(east)
+	c.must(west, confirmDown(east))
+	c.awaitOwner("acme", west)
+	c.start(east)
+	c.converge()
+	c.Run(10 * time.Second) // the write leaves the logs
+
+	c.kill(east)
+	c.restartWith(west, nil)
+	c.Run(10 * time.Second)
+	c.must(west, vouch("region"))
+	c.must(west, confirmDown(east))
+	c.Run(10 * time.Second)
+
+	var hello bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		hello = topic == machine.TopicMirrorBeat
+	}
+	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && hello }
+	c.start(east)
+	c.Run(10 * time.Second)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.must(region, get("acme", "a", kept))
+	}
+}
+
 // The write's very incarnation is forgotten, and the log never grows as far as its offset.
 func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
 	c := newCluster(t, manualFailover)
@@ -139,9 +173,11 @@ func TestANodeThatRestartsDuringACutKnowsHowOldItIs(t *testing.T) {
 		for range 40 {
 			c.Run(250 * time.Millisecond)
 			least := (c.Now() - began - time.Second).Seconds()
-			for _, s := range n.core.Vitals().Led {
-				if s.LagSeconds < least {
-					t.Fatalf("%s reports %.1f s of lag, after more than %.1f s of a cut", n.name, s.LagSeconds, least)
+			for _, leader := range c.nodes[east] {
+				for _, s := range leader.core.Vitals().Led {
+					if s.LagSeconds < least {
+						t.Fatalf("%s reports %.1f s of lag, after more than %.1f s of a cut", leader.name, s.LagSeconds, least)
+					}
 				}
 			}
 		}
@@ -217,12 +253,16 @@ func TestALogsReaderIsToldThatAReseedRewoundIt(t *testing.T) {
 }
 
 func TestShardsWithoutALeaderAreLagging(t *testing.T) {
-	c := newCluster(t, manualFailover)
-	for _, n := range c.nodes[west][1:] {
-		n.machine.Pause()
-	}
-	c.Run(10 * time.Second)
-	if lag := c.doAt(c.nodes[west][0], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().Link.LagSeconds; lag < 8 {
-		t.Fatalf("west has received nothing for 10 s, and reports %.1f s of lag", lag)
+	t.Parallel()
+	for left := range 3 { // the leader, and its followers
+		t.Run(fmt.Sprint(left), func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			c.nodes[west][(left+1)%3].machine.Pause()
+			c.nodes[west][(left+2)%3].machine.Pause()
+			c.Run(10 * time.Second)
+			if lag := c.doAt(c.nodes[west][left], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().Link.LagSeconds; lag < 8 {
+				t.Fatalf("west has received nothing for 10 s, and reports %.1f s of lag", lag)
+			}
+		})
 	}
 }

@@ -31,9 +31,9 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 		return CarryOn // records left half undone would be of no use if the twin then lost its own
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.meetSurrender(b)
-	case a.Term > b.Term && a.yieldsTo(b):
+	case a.Term >= b.Term && a.yieldsTo(b):
 		return Surrender
-	case b.Term > a.Term && b.yieldsTo(a):
+	case b.Term >= a.Term && b.yieldsTo(a):
 		return CarryOn // unconfirmed, until the twin surrenders
 	case b.Term >= a.Term && b.CutOpen():
 		if v := a.meetRuler(b); v != CarryOn || a.reseeding() {
