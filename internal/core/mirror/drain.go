@@ -42,7 +42,11 @@ func (s *stream) owed() float64 {
 	if a.CutOpen() {
 		within = fileWithin
 	}
-	entries := max(s.twinEnd, a.Inbox.End) - a.Inbox.End
+	return d.pace(max(s.twinEnd, a.Inbox.End)-a.Inbox.End, within, now)
+}
+
+// pace returns the cost a second that ends so many more entries within a time of the drain's beginning.
+func (d *drain) pace(entries uint64, within time.Duration, now machine.Instant) float64 {
 	cost := float64(entries) * float64(d.cost+1) / float64(d.entries+1)
 	return cost / max(within-now.Sub(d.began), lastStretch).Seconds()
 }
