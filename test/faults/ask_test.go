@@ -132,6 +132,21 @@ func (r *run) status(region pb.Region, what string, wanted func(*pb.StatusRespon
 	}).Response.GetStatus()
 }
 
+// leader returns a node that leads a shard. One node leads most or all, so any other may lead none.
+func (r *run) leader(region pb.Region) string {
+	r.t.Helper()
+	return leaderIn(r.status(region, "has a leader", func(s *pb.StatusResponse) bool { return leaderIn(s) != "" }))
+}
+
+func leaderIn(s *pb.StatusResponse) string {
+	for _, shard := range s.GetShards() {
+		if shard.Leader != "" {
+			return shard.Leader
+		}
+	}
+	return ""
+}
+
 func (r *run) state(region pb.Region, state string) {
 	r.t.Helper()
 	r.status(region, "is "+state, func(s *pb.StatusResponse) bool { return s.State == state })

@@ -42,25 +42,28 @@ func TestTheOnlyOtherHolderIsDownWhenAStaleNodeReturns(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range staleDisks {
 		for how, behind := range map[string]func(*run, string) func(){"restarted": (*run).kill, "thawed": (*run).pause} {
-			t.Run(name+" and the third "+how, func(t *testing.T) {
-				r := start(t, local.Options{ManualFailover: true})
-				r.saveDisks("east-1")
-				heal := r.cut()
-				returnBehind := behind(r, "east-0")
-				r.traffic(east)
-				precious := r.write(east, eastShop)
-				returnHolder := r.kill("east-2")
-				together(spoil(r, "east-1"), returnBehind, heal)()
+			// One of the two leads every shard once the third is gone.
+			for stale, holder := range map[string]string{"east-1": "east-2", "east-2": "east-1"} {
+				t.Run(stale+" "+name+" and the third "+how, func(t *testing.T) {
+					r := start(t, local.Options{ManualFailover: true})
+					r.saveDisks(stale)
+					heal := r.cut()
+					returnBehind := behind(r, "east-0")
+					r.traffic(east)
+					precious := r.write(east, eastShop)
+					returnHolder := r.kill(holder)
+					together(spoil(r, stale), returnBehind, heal)()
 
-				outlastLease()
-				r.refusedByAll(east, r.newWrite(eastShop))
-				if r.notReady("east-1") == nil {
-					t.Error("the stale node says that it can vote")
-				}
-				returnHolder()
-				r.must(east, read(eastShop, "note", precious.Token))
-				r.finishUnharmed()
-			})
+					outlastLease()
+					r.refusedByAll(east, r.newWrite(eastShop))
+					if r.notReady(stale) == nil {
+						t.Error("the stale node says that it can vote")
+					}
+					returnHolder()
+					r.must(east, read(eastShop, "note", precious.Token))
+					r.finishUnharmed()
+				})
+			}
 		}
 	}
 }

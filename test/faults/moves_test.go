@@ -63,9 +63,12 @@ func TestAMoveIntoACutIsRefused(t *testing.T) {
 func TestAMoveOutlivesEveryNode(t *testing.T) {
 	r := start(t, local.Options{})
 	to := west
-	for i := range 3 {
-		operation := r.must(to.Other(), move(to, allTenants(east)...)).GetOperation()
+	for i := range 5 {
 		node := fmt.Sprint(to.Other().Name(), "-", i)
+		if i >= 3 {
+			node = r.leader(to.Other())
+		}
+		operation := r.must(to.Other(), move(to, allTenants(east)...)).GetOperation()
 		restart := r.kill(node)
 		if operation = r.ended(to.Other(), operation); operation.State != "done" {
 			t.Fatalf("without %s the move ended as %v", node, operation)

@@ -21,8 +21,11 @@ func TestNoFaults(t *testing.T) {
 
 func TestKillEachNode(t *testing.T) {
 	r := start(t, local.Options{})
-	for i := range 3 {
+	for i := range 5 {
 		victims := []string{fmt.Sprint("east-", i), fmt.Sprint("west-", i)}
+		if i >= 3 { // and then the leaders, of which the last two may have been none
+			victims = []string{r.leader(east), r.leader(west)}
+		}
 		restart := together(r.kill(victims[0]), r.kill(victims[1]))
 		r.writesAll(east, allTenants(east)...)
 		r.writesAll(west, allTenants(west)...)
@@ -78,8 +81,9 @@ func TestStalledNode(t *testing.T) {
 // A node that runs only now and then keeps believing in leaderships that it has lost.
 func TestStutteringNode(t *testing.T) {
 	r := start(t, local.Options{})
+	leader := r.leader(east)
 	for i := range 12 {
-		resume := r.pause("east-0")
+		resume := r.pause(leader)
 		time.Sleep(time.Duration(i+1) * 150 * time.Millisecond)
 		resume()
 		time.Sleep(200 * time.Millisecond)
@@ -94,9 +98,13 @@ func TestPartitionsInsideARegion(t *testing.T) {
 		"one node deaf":         {{1, 0}, {2, 0}},
 		"one node mute":         {{0, 1}, {0, 2}},
 		"two joined by a third": {{0, 1}, {1, 0}},
+		// Node 0 leads.
+		"a follower deaf": {{0, 2}, {1, 2}},
+		"a follower mute": {{2, 0}, {2, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, local.Options{Partitionable: true})
+			r.status(east, "is led by east-0", func(s *pb.StatusResponse) bool { return leaderIn(s) == "east-0" })
 			for _, b := range blocks {
 				r.block(fmt.Sprint("east-", b[0]), fmt.Sprint("east-", b[1]))
 			}
@@ -117,7 +125,7 @@ func TestALostMachineIsReplaced(t *testing.T) {
 		})
 	})
 	// Only if every group has three copies again can the region spare another machine.
-	r.kill("east-1")
+	r.kill(r.leader(east))
 	r.writesAll(east, allTenants(east)...)
 	r.finishUnharmed()
 }

@@ -66,6 +66,8 @@ func TestCrashesInTheMiddleOfARejoin(t *testing.T) {
 		"the whole stale region": func(r *run, _ int) func() { return r.kill("east") },
 		"its nodes":              func(r *run, i int) func() { return r.kill(fmt.Sprint("east-", i)) },
 		"the survivor's nodes":   func(r *run, i int) func() { return r.kill(fmt.Sprint("west-", i)) },
+		"its leader":             func(r *run, _ int) func() { return r.kill(r.leader(east)) },
+		"the survivor's leader":  func(r *run, _ int) func() { return r.kill(r.leader(west)) },
 		"the link":               func(r *run, _ int) func() { return r.cut() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -87,8 +89,7 @@ func TestCrashesInTheMiddleOfARejoin(t *testing.T) {
 				undo := interrupt(r, i)
 				time.Sleep(time.Second)
 				undo()
-				r.ready(fmt.Sprint("east-", i))
-				r.ready(fmt.Sprint("west-", i))
+				r.everyNodeReady()
 			}
 			if report := r.finishAfter(1); report.Stranded < writes {
 				t.Errorf("too little was stranded: %v", report)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -70,7 +71,9 @@ func tortureRound(t *testing.T, mode string, seed uint64) {
 				t.Logf("to repeat it: make torture MODE=%s SEED=%d DURATION=%v", mode, seed, roundLength)
 			}
 		}()
-		lanes := []func(*lane){r.link, r.partition, r.operator, r.machines(east, seed), r.machines(west, seed/2)}
+		// One node leads most shards or all, so one that is drawn often leads none.
+		aimed := seed%3 == 1
+		lanes := []func(*lane){r.link, r.partition, r.operator, r.machines(east, seed, aimed), r.machines(west, seed/2, aimed)}
 		if !r.twoSites {
 			lanes = append(lanes, r.witness)
 		}
@@ -181,13 +184,17 @@ func (r *torture) operator(l *lane) {
 }
 
 // machines harms a region's processes. Only one of its nodes ever loses its disk, so that no write may be lost.
-func (r *torture) machines(region pb.Region, seed uint64) func(*lane) {
+// If it is aimed, the node that it kills or pauses is a leader.
+func (r *torture) machines(region pb.Region, seed uint64, aimed bool) func(*lane) {
 	nodes := r.nodes(region.Name())
 	fragile := nodes[seed%uint64(len(nodes))]
 	r.saveDisks(fragile)
 	return func(l *lane) {
 		l.wait(2, 10)
 		node := nodes[l.IntN(len(nodes))]
+		if aimed {
+			node = cmp.Or(leaderIn(r.Ask(region, statusRequest()).Response.GetStatus()), node)
+		}
 		switch n := l.IntN(20); {
 		case n < 5:
 			l.hold(r.kill(node))

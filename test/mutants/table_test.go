@@ -21,6 +21,16 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
 	},
 	{
+		"take over from old disks on the witness's word",
+		[]edit{{"mirror/upkeep.go", "ruling && compared &&", "ruling && (compared || true) &&"}},
+		catcher{"internal/core", "TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion"},
+	},
+	{
+		"re-seed the only copy from empty disks",
+		[]edit{{"ownership/meet.go", "b.trimmedPast(a) && !a.trimmedPast(b)", "false"}},
+		catcher{"internal/core", "TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy"},
+	},
+	{
 		"acknowledge both early",
 		[]edit{{"mirror/send.go", "case offset <= s.delivered:", "case true:"}},
 		simulator,

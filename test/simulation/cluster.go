@@ -169,6 +169,13 @@ func (r *run) running(region pb.Region) []*process {
 	return slices.DeleteFunc(slices.Clone(r.nodes[region]), func(p *process) bool { return p.core == nil })
 }
 
+// leaders returns a region's nodes that are at work, and lead a shard.
+func (r *run) leaders(region pb.Region) []*process {
+	return slices.DeleteFunc(r.running(region), func(p *process) bool {
+		return p.pauses > 0 || p.machine.Failure != nil || len(p.core.Vitals().Led) == 0
+	})
+}
+
 func (r *run) allReady() error {
 	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
 		if p.machine.Failure != nil {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
@@ -74,6 +75,24 @@ func (r *run) planBadLinks(plan *rand.Rand) {
 	}
 	for at := between(plan, 0, 5*time.Second); at < r.duration; at += between(plan, 0, 4*r.faultGap) {
 		r.schedule(plan, at, faultKind{"bad_link", (*fault).badLink})
+	}
+}
+
+// ofOneMachine is the kinds of fault whose effect depends on what the victim leads.
+var ofOneMachine = []string{"kill_node", "pause_node", "partition_node", "partition_pair", "slow_disk", "failing_disk", "full_disk", "lose_disk"}
+
+// planBlowsAtLeaders repeats the run's faults of one machine, at a node that leads when they strike.
+// One node leads most shards or all, so a victim that is drawn beforehand often leads none.
+func (r *run) planBlowsAtLeaders(plan *rand.Rand) {
+	for at := between(plan, 0, 2*time.Second); at < r.duration; at += between(plan, 0, 3*r.faultGap) {
+		if kind := pick(plan, r.kinds...); slices.Contains(ofOneMachine, kind.name) {
+			r.schedule(plan, at, faultKind{kind.name, func(f *fault) {
+				if leaders := r.leaders(f.region); len(leaders) > 0 {
+					f.victim = pick(f.rand, leaders...)
+					kind.inject(f)
+				}
+			}})
+		}
 	}
 }
 

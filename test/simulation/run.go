@@ -35,6 +35,8 @@ type Result struct {
 	Report *history.Report
 	// Trace is a hash of every message and answer, with its time.
 	Trace uint64
+	// Mixed is how long some region had more than one node that led shards.
+	Mixed time.Duration
 	Err   error
 }
 
@@ -53,6 +55,7 @@ type run struct {
 	history *history.History
 	trace   trace
 	fences
+	mixed time.Duration
 	// lasting is the faults that end only when the cluster has recovered.
 	lasting []*history.Fault
 	// active counts the faults that are yet to be undone.
@@ -76,7 +79,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 		} else {
 			r.shutDown()
 		}
-		result.Trace, result.Err = r.trace.sum, errors.Join(r.errs...)
+		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
 	}()
 
 	for _, part := range []func(){r.form, r.suffer, r.recover, r.checkCopies, r.observe} {
@@ -143,6 +146,7 @@ func (r *run) suffer() {
 	r.planFaults()
 	r.planChores()
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
+	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.watch()
 	r.clients.start()
 	r.world.Run(r.duration)

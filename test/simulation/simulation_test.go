@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/history"
 )
@@ -94,11 +95,14 @@ func runAll(t *testing.T, list []uint64) {
 	}
 	workers.Wait()
 	t.Log(&sum)
+	if sum.runs >= 20 && sum.mixed == 0 {
+		t.Error("no run had a region with several leaders")
+	}
 }
 
 type totals struct {
-	mu           sync.Mutex
-	runs, failed int
+	mu                  sync.Mutex
+	runs, failed, mixed int
 	history.Report
 }
 
@@ -108,6 +112,9 @@ func (s *totals) add(result Result) {
 	s.runs++
 	if result.Err != nil {
 		s.failed++
+	}
+	if result.Mixed >= 5*time.Second {
+		s.mixed++
 	}
 	if r := result.Report; r != nil {
 		s.Calls += r.Calls
@@ -120,6 +127,6 @@ func (s *totals) add(result Result) {
 }
 
 func (s *totals) String() string {
-	return fmt.Sprintf("%d runs, %d failed: %d faults, %d takeovers, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
-		s.runs, s.failed, s.Faults, s.Takeovers, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
+	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
+		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
 }
