@@ -1,7 +1,7 @@
 // Package packing compresses documents one at a time.
 //
 // A document is packed once, by the leader that accepts it. The Raft log, the link, both logs, the
-// records, the memtables and the cache then all hold the packed bytes, no compaction compresses them
+// records, unsaved changes and the cache then all hold the packed bytes, no compaction compresses them
 // again, and a read unpacks only what it returns.
 //
 // A few hundred bytes of JSON repeat nothing of their own; what they repeat is each other. So small

@@ -44,12 +44,12 @@ func (g *Group) unsealed() int {
 
 // settle makes the copy's keys say all that its state machine knows. After a failure they never will.
 func (g *Group) settle() error {
-	if b := g.keys.Batch(); g.unsettled == nil {
-		if g.unsettled = g.state.Settle(b); g.unsettled == nil {
+	if b := g.keys.Batch(); g.settleErr == nil {
+		if g.settleErr = g.state.Settle(b); g.settleErr == nil {
 			b.Commit()
 		}
 	}
-	return g.unsettled
+	return g.settleErr
 }
 
 // seal begins a checkpoint, which is durable after the next Save of the copy's keys.

@@ -32,7 +32,7 @@ type Group struct {
 	rosterSync uint64 // the sync that records that the roster is committed
 
 	sealed    checkpoint
-	unsettled error // why its keys lack some of what it has applied
+	settleErr error // why its keys lack some of what it has applied
 	sorting   bool
 
 	comparison
@@ -123,7 +123,7 @@ func (g *Group) receive(from *peer, e envelope) {
 
 // tend runs once a tick while the group is awake, and reports whether it should stay so.
 func (g *Group) tend() bool {
-	if g.erasing || !g.survives(g.log.damage, "reading the log") || !g.survives(g.unsettled, "settling") {
+	if g.erasing || !g.survives(g.log.damage, "reading the log") || !g.survives(g.settleErr, "settling") {
 		return false
 	}
 	g.tendIncoming()

@@ -133,7 +133,7 @@ func (c *change) execute(command *shardpb.Command) Result {
 
 // finish stores what was changed in memory, once for the whole batch.
 func (c *change) finish() {
-	c.sealRuns()
+	c.storeRuns()
 	for _, t := range c.drafts {
 		if key := c.named(tableTenants, t.name); t.draft.exists() {
 			c.set(key, t.draft.appendTo(c.scratch()))
@@ -146,9 +146,11 @@ func (c *change) finish() {
 		t.draft = nil
 	}
 	if c.restated {
-		c.set(c.start(tableState, 0), codec.Encode(c.state))
+		c.storeState()
 	}
 }
+
+func (c *change) storeState() { c.set(c.start(tableState, 0), codec.Encode(c.state)) }
 
 // edit returns a tenant's row, to be changed.
 func (c *change) edit(name string) *row {

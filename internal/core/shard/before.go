@@ -144,7 +144,7 @@ func (s *Shard) Settle(b keyspace.Batch) error {
 	s.unsettled = false
 	c := s.change(b)
 	c.storeUndos()
-	c.sealRuns()
-	c.set(c.start(tableState, 0), codec.Encode(c.state))
+	c.storeRuns()
+	c.storeState()
 	return c.err
 }

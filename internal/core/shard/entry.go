@@ -51,7 +51,7 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 
 // lastWritten returns when a log's last entry was, or zero if that has been trimmed.
 func (c *change) lastWritten(origin pb.Region) (unixMs int64) {
-	c.sealRuns()
+	c.storeRuns()
 	var last shardpb.Entry
 	c.check(last.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, c.account.Log(origin).End)))
 	return last.UnixMs

@@ -38,9 +38,9 @@ func (c *change) receive(b *shardpb.Batch) Result {
 			c.enact(b.Origin, offset, e)
 		}
 	}
-	c.settle(&filed)
+	c.actOn(&filed)
 	if wasOpen && !a.CutOpen() {
-		c.settleEarlierTerms()
+		c.matchEarlierTerms()
 	}
 	return Result{}
 }

@@ -97,9 +97,9 @@ func (c *change) noteIfRetried(f *filing, name []byte, write *shardpb.Entry) {
 	}
 }
 
-// settleEarlierTerms matches older items with their retries, once the deposed region has rejoined.
+// matchEarlierTerms matches older items with their retries, once the deposed region has rejoined.
 // It was the owner's task, and this takeover may have cut it short.
-func (c *change) settleEarlierTerms() {
+func (c *change) matchEarlierTerms() {
 	a := c.account
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
 	if c.state.StrandedOpen == 0 || !slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
@@ -114,12 +114,12 @@ func (c *change) settleEarlierTerms() {
 		}
 		return c.err == nil
 	})
-	c.settle(&f)
+	c.actOn(&f)
 }
 
-// settle closes the items whose clients have already retried them here, and raises each tenant past
+// actOn closes the items whose clients have already retried them here, and raises each tenant past
 // any epoch that a stranded rival gave it, so that no epoch that a client has seen is still to come.
-func (c *change) settle(f *filing) {
+func (c *change) actOn(f *filing) {
 	if !c.account.Writable() {
 		return
 	}

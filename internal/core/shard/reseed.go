@@ -78,7 +78,7 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 	if news {
 		a.SalvagedAt = c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
 	}
-	c.settle(&filed)
+	c.actOn(&filed)
 	return Result{}
 }
 
@@ -172,7 +172,7 @@ func (c *change) seed(s *shardpb.Seed) Result {
 
 func (c *change) wipe() {
 	a, state := c.account, c.state
-	c.sealRuns()
+	c.storeRuns()
 	c.deleteRange(c.keys, past(c.keys))
 	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
 	state.Dictionary, state.SentDictionaries = 0, nil

@@ -63,6 +63,15 @@ func (s *source) runs(in series, offset uint64, visit func(run) bool) {
 	})
 }
 
+// end returns the offset of a series' last item, which is known to be at least so much.
+func (s *source) end(of series, least uint64) uint64 {
+	s.scan(of.key(least), of.key(math.MaxUint64), func(key, _ []byte) bool {
+		least = offsetOf(key)
+		return true
+	})
+	return least
+}
+
 // cursor finds a series' items, and goes to the store only when it leaves a run.
 type cursor struct {
 	series series
@@ -110,24 +119,24 @@ func (s *source) stepBack(c *cursor, offset uint64) {
 	}
 }
 
-// tail is the run that is being added to, which the store does not have until it is sealed.
+// tail is the run that is being added to, which the store does not have yet.
 type tail struct {
 	series series
 	last   uint64
 	bytes  []byte
 }
 
-// tails are those of a shard's three series. All are sealed by the end of a change.
+// tails are those of a shard's three series. All are stored by the end of a change.
 type tails struct{ outbox, inbox, undo tail }
 
 func (c *change) add(t *tail, offset uint64, item []byte) {
 	if offset != t.last+1 || len(t.bytes)+len(item) > runBytes {
-		c.seal(t)
+		c.storeRun(t)
 	}
 	t.last, t.bytes = offset, append(binary.AppendUvarint(t.bytes, uint64(len(item))), item...)
 }
 
-func (c *change) seal(t *tail) {
+func (c *change) storeRun(t *tail) {
 	if len(t.bytes) > 0 {
 		c.set(t.series.key(t.last), t.bytes)
 	}
@@ -136,16 +145,16 @@ func (c *change) seal(t *tail) {
 	}
 }
 
-// sealRuns must come before a change reads a series, or drops from one.
-func (c *change) sealRuns() {
+// storeRuns must come before a change reads a series, or drops from one.
+func (c *change) storeRuns() {
 	t := &c.shard.tails
-	c.seal(&t.outbox)
-	c.seal(&t.inbox)
-	c.seal(&t.undo)
+	c.storeRun(&t.outbox)
+	c.storeRun(&t.inbox)
+	c.storeRun(&t.undo)
 }
 
 // drop removes the runs that end after one offset and no later than another.
 func (c *change) drop(from series, after, through uint64) {
-	c.sealRuns()
+	c.storeRuns()
 	c.deleteRange(from.key(after+1), from.key(through+1))
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -146,12 +145,10 @@ func (s *Shard) Load() error {
 		s.state.Account = ownership.NewAccount(s.region)
 	}
 	// The pieces of a snapshot bring entries before they bring the state that describes them.
-	for _, origin := range []pb.Region{pb.East, pb.West} {
-		if log := s.Account().Log(origin); s.state.NextPiece == 0 {
-			src.scan(s.keys.log(origin).key(log.End), s.keys.log(origin).key(math.MaxUint64), func(key, _ []byte) bool {
-				log.End = offsetOf(key)
-				return true
-			})
+	if s.state.NextPiece == 0 {
+		for _, origin := range []pb.Region{pb.East, pb.West} {
+			log := s.Account().Log(origin)
+			log.End = src.end(s.keys.log(origin), log.End)
 		}
 	}
 	s.tenants.reload(src, s.ID, s.region)

@@ -118,7 +118,7 @@ type unwinding struct {
 }
 
 func (c *change) unwind() *unwinding {
-	c.sealRuns()
+	c.storeRuns()
 	u := &unwinding{undoReader: c.undoReader(c.here), c: c, outbox: cursor{series: c.log(c.here), backward: true}}
 	u.undo.backward = true
 	return u
@@ -149,5 +149,5 @@ func (u *unwinding) close() {
 	for i, raw := range u.outbox.from(first) {
 		u.c.add(t, first+uint64(i), raw)
 	}
-	u.c.seal(t)
+	u.c.storeRun(t)
 }
