@@ -1,6 +1,6 @@
 # Planted bugs
 
-A test that passes says little until it has been seen to fail. So we planted 32 bugs, one at a time.
+A test that passes says little until it has been seen to fail. So we planted 33 bugs, one at a time.
 
 A build tag or a switch for each would have put the bugs in the source, one flag away from a customer. Instead each is
 an exact replacement of text in [a table](../test/mutants/table_test.go), handed to the compiler as an overlay. The price
@@ -17,6 +17,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | trim an entry that an undo refers to | shard: `TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo` |  |
 | P1 | save a checkpoint without the undos that wait | the simulator |  |
 | P1 | send a snapshot without the undos that wait | the simulator |  |
+| P1 | let an undo depend on when it is stored | shard: `TestCopiesUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |
 | P1 | keep the key of an undone write | the simulator, in its first 20 seeds |  |

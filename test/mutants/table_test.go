@@ -56,6 +56,11 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
+		"let an undo depend on when it is stored",
+		[]edit{{"shard/before.go", "u := c.shard.waiting.pop()", "u := c.shard.waiting.pop(); u.floor = c.account.UndoFloor"}},
+		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
+	},
+	{
 		"merge a stranded write",
 		[]edit{
 			{"shard/rejoin.go", "c.retract(e)", ""},
