@@ -26,6 +26,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The Raft log](raft-log.md): in Pebble, or on its own
 - [A store without a memtable](no-memtable.md): recent changes in a hash table, and whole tables for Pebble
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
+- [What a read costs](what-a-read-costs.md): shared dictionaries, a larger cache, and an iterator that did not help
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers
 - [What a node pays for size](what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods
