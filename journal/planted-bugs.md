@@ -1,6 +1,6 @@
 # Planted bugs
 
-A test that passes says little until it has been seen to fail. So we planted 33 bugs, one at a time.
+A test that passes says little until it has been seen to fail. So we planted 35 bugs, one at a time.
 
 A build tag or a switch for each would have put the bugs in the source, one flag away from a customer. Instead each is
 an exact replacement of text in [a table](../test/mutants/table_test.go), handed to the compiler as an overlay. The price
@@ -12,6 +12,8 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | answer before the fsync | core: `TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer` | new |
 | P1 | carry on after a failed fsync | replica: `TestAFailedSyncStopsTheNode` |  |
 | P1 | cut the Raft log back without a checkpoint | replica: `TestAQuietGroupIsSavedBeforeItsLogIsCutBack` |  |
+| P1 | take over from old disks on the witness's word | core: `TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion` | later |
+| P1 | re-seed the only copy from empty disks | core: `TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy` | later |
 | P1 | acknowledge `both` early | the simulator, in its first 20 seeds |  |
 | P1 | trim ahead of the other region | core: `TestLogsAreTrimmedOnlyBehindTheOtherRegion` |  |
 | P1 | trim an entry that an undo refers to | shard: `TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo` |  |
