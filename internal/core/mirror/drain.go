@@ -12,7 +12,7 @@ const (
 	drainWithin = 250 * time.Second
 	// Stranded entries are more urgent. Until the last is filed this region carries the other's
 	// clients too, and has nobody to fail over to. It includes the time that the twin takes to undo them.
-	fileWithin = 50 * time.Second
+	fileWithin = 120 * time.Second
 	// lastStretch is the time that is given to a backlog which is nearly due, or overdue.
 	lastStretch = 3 * time.Second
 )
