@@ -341,3 +341,33 @@ func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 	}
 	others.Wait()
 }
+
+func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
+	s, key := openSpace(t, vfs.NewMem()), []byte("m1")
+	set := func(value string) {
+		s.Batch().Set(key, []byte(value))
+		s.Batch().Commit()
+		s.Seal()
+	}
+	cached := func() string {
+		spot := s.store.cache.open(s.open().realm, key)
+		defer spot.close()
+		return string(spot.get())
+	}
+	s.Cache(nil, nil)
+	set("old")
+	must(t, s.Save())
+	s.Cache([]byte("m"), []byte("n"))
+
+	late := s.Preload([][]byte{key})
+	set("new")
+	if late(); cached() != "" {
+		t.Fatalf("after a seal it cached %q", cached())
+	}
+	s.Cache(nil, nil)
+	must(t, s.Save())
+	s.Cache([]byte("m"), []byte("n"))
+	if s.Preload([][]byte{key})(); cached() != "new" {
+		t.Fatalf("in time it cached %q", cached())
+	}
+}

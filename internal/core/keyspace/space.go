@@ -115,6 +115,19 @@ func (b Batch) Saved(key []byte) ([]byte, error) {
 	return b.space.getBeneath(open, key)
 }
 
+// Preload returns work, for any goroutine and any later time, that brings into the cache what Saved
+// would now read for these keys.
+func (s *Space) Preload(keys [][]byte) (work func()) {
+	s.mu.Lock()
+	open := s.open()
+	s.mu.Unlock()
+	return func() {
+		for _, key := range keys {
+			_, _ = s.getBeneath(open, key) // Saved will meet the same error
+		}
+	}
+}
+
 // Set copies the key and the value.
 func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }
 

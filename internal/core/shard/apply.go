@@ -71,6 +71,7 @@ func (s *Shard) Applied() {
 		t.behind.Store(t.ahead.Load())
 	}
 	s.behind.Store(s.ahead.Load())
+	s.preloadUndos()
 	s.observer.Applied(s, c.appended)
 	for _, r := range c.results {
 		if done := s.pending[r.id]; done != nil {

@@ -19,6 +19,8 @@ import (
 const (
 	mostWaitingRecords = 1024
 	mostWaitingBytes   = 1 << 20
+	// preloadRun is how many undos have their records read together, ahead of need.
+	preloadRun = 64
 	// So few records cannot be too much to overwrite, whatever their size.
 	mostUnread = limits.OverwrittenBytes / limits.RecordBytes
 )
@@ -39,6 +41,8 @@ type waitingUndo struct {
 type waiting struct {
 	undos          []waitingUndo
 	records, bytes int
+	preloaded      int // of the undos
+	preloading     bool
 }
 
 func (w *waiting) push(u waitingUndo) {
@@ -49,6 +53,7 @@ func (w *waiting) push(u waitingUndo) {
 func (w *waiting) pop() (u waitingUndo) {
 	u, w.undos[0], w.undos = w.undos[0], u, w.undos[1:]
 	w.count(u, -1)
+	w.preloaded = max(0, w.preloaded-1)
 	return u
 }
 
@@ -90,6 +95,26 @@ func (c *change) keepUndo(u waitingUndo) {
 		c.storeOldestUndo()
 	}
 	c.shard.unsettled = true
+}
+
+// preloadUndos keeps the disk off the loop while the other region is cut off or behind. So many
+// undos wait only then, and the oldest will soon need their records.
+func (s *Shard) preloadUndos() {
+	w := &s.waiting
+	if w.preloading || w.records < mostWaitingRecords/2 || len(w.undos)-w.preloaded < preloadRun {
+		return
+	}
+	var keys [][]byte
+	for _, u := range w.undos[w.preloaded:] {
+		for _, b := range u.before {
+			if b.unread != nil {
+				keys = append(keys, b.unread)
+			}
+		}
+	}
+	w.preloaded, w.preloading = len(w.undos), true
+	preload := s.group.Store().Preload(keys)
+	s.m.Go(func() { s.look(func(*reading) { preload() }) }, func() { w.preloading = false })
 }
 
 // storeUndos must come before anything reads an undo.
