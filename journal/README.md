@@ -34,6 +34,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
 - [Draining a backlog](draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk
 - [What a write overwrote](what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them
+- [The stale return](the-stale-return.md): a deadline of its own, and an undo that does less
+- [A busy tenant, and a slow load](a-busy-tenant.md): two limits that looked like the machines' and were our own
 - [The client](client-and-packets.md): few packets, and no timer for each call
 
 ## Interfaces
