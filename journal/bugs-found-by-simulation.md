@@ -52,6 +52,12 @@ has forgotten its last takeover, so its next has the same term. If the whole reg
 No seed had found it; `TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy` lost its write until equal terms yielded too. The model `reseed` could
 not have found either, since it trimmed a log only past the budget. It now trims delivered entries as well, and breaks without the rule.
 
+## A rejoin that came too late
+
+Seed 1507: a shard rejoined, was cut off before its `rejoin` entry crossed, and stayed away past the log's budget. Its re-seed kept only the entries of earlier
+terms at their offsets, so those of the rejoin and of a restart after it were used again. A reader who went by offsets alone would have missed a write,
+though no disk was lost. The ruler now keeps those too, as stranded.
+
 ## Not mended
 
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.

@@ -112,3 +112,38 @@ func TestARulerThatWasGivenUpTooSoonKeepsItsWrites(t *testing.T) {
 		})
 	}
 }
+
+// East rejoins, but is cut off before West hears of that, and stays away past the log's budget.
+func TestAReseedAfterAnUnheardRejoinUsesNoOffsetAgain(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.LogRetention, config.LogBudgetBytes = time.Hour, 1000 })
+	c.create("acme", east)
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	var entries bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		entries = topic == machine.TopicMirror
+	}
+	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && entries }
+	c.eventually("east has rejoined", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+	c.isolate(east)
+	_, others := c.leaderOf(east, "acme")
+	for _, n := range others {
+		c.restartNode(east, n)
+	}
+	c.Run(5 * time.Second)
+	page := c.must(east, readLog(0, "")).GetReadLog()
+	c.overspend(west, "acme")
+	c.Run(20 * time.Second)
+	c.heal()
+	c.converge()
+	c.must(west, failback(east))
+	c.awaitOwner("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+
+	final := c.must(east, readLog(0, "")).GetReadLog().Items
+	for i, entry := range page.Items {
+		if i >= len(final) || final[i].Kind != entry.Kind {
+			t.Fatalf("a reader was given %v, and the log is now %v", page.Items, final)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 	for i, e := range s.Entries {
 		p := ownership.Position{Origin: s.Origin, Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
 		if log.StrandingOf(p.Incarnation, p.Offset) == nil && !log.Has(p.Incarnation, p.Offset) {
-			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation && e.Term < a.Term {
+			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
 				c.keepSalvaged(e.CloneVT())
 			}
 			c.fileReceived(&filed, p, ownership.Term(a.Term), e)
@@ -85,7 +85,11 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 // keepSalvaged adds a salvaged entry to the inbox, which it continues. The snapshot takes it back to
 // its region, whose readers find it there flagged, and not another entry at its offset.
 func (c *change) keepSalvaged(e *shardpb.Entry) {
-	if head := c.account.Inbox.Head(); e.Incarnation == head.Incarnation && e.Term == head.Term {
+	head := c.account.Inbox.Head()
+	if e.Term >= c.account.Term {
+		e.Term = head.Term // it is of a rejoin that came too late, and must not close the cut
+	}
+	if e.Incarnation == head.Incarnation && e.Term == head.Term {
 		e.Incarnation, e.Term = 0, 0 // it begins no span
 	}
 	c.extend(c.here.Other(), e, codec.Encode(e))
