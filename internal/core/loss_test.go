@@ -209,6 +209,33 @@ func TestARegionThatRestartsLearnsHowFarBehindItIs(t *testing.T) {
 	c.converge()
 }
 
+func TestARegionThatRestartsNeverClaimsToBeFresh(t *testing.T) {
+	const away = 30 * time.Second
+	c := newCluster(t, manualFailover)
+	setClocks := func(region pb.Region) {
+		for _, n := range c.nodes[region] {
+			n.machine.WallError = c.Now() - time.Duration(n.machine.Now())
+		}
+	}
+	setClocks(west)
+	c.create("acme", west)
+	c.must(west, put("acme", "a", "1", ""))
+	c.Run(90 * time.Second) // until every copy has made a checkpoint
+	disks := c.disks(east)
+	c.kill(east)
+	c.Run(away)
+	c.sever()
+	c.restartWith(east, disks)
+	setClocks(east)
+	for range 300 {
+		status := c.doAt(c.nodes[east][0], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+		if lag := status.GetLink().GetLagSeconds(); status != nil && lag < away.Seconds() {
+			t.Fatalf("East was away for %v, and reports %.1f s of lag", away, lag)
+		}
+		c.Run(10 * time.Millisecond)
+	}
+}
+
 func readLog(after uint64, mark string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east, Shard: pb.ShardOf("acme", 2), After: &after, Mark: mark}}}
 }

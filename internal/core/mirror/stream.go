@@ -58,7 +58,7 @@ func postureOf(a *ownership.Account) posture {
 func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
-	s.lag.counted = now.Add(-time.Duration(sh.State().LagMs) * time.Millisecond)
+	s.lag.counted = now.Add(-sh.Lag())
 	s.countSilence(mr.lease.Standing())
 	s.ticked, s.drain.began = now, now
 	s.resetSender()

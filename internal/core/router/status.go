@@ -20,6 +20,9 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			if report.GetLeader() == "" {
 				status.ShardsSilent++
 				status.Link.LagSeconds = max(status.Link.LagSeconds, r.unledSeconds(id))
+				if s := r.shards[id].Load(); s != nil {
+					status.Link.LagSeconds = max(status.Link.LagSeconds, s.Lag().Seconds())
+				}
 			}
 			if report != nil {
 				addShard(status, report, q.Shards)

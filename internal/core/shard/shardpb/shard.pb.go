@@ -1767,6 +1767,8 @@ type State struct {
 	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
 	// As of the last tick, for the next leader to start from.
 	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// When the inbox's last entry was written. It is for reports, and decides nothing.
+	InboxUnixMs int64 `protobuf:"varint,41,opt,name=inbox_unix_ms,json=inboxUnixMs,proto3" json:"inbox_unix_ms,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -1892,6 +1894,13 @@ func (x *State) GetGenerationBeganMs() uint64 {
 func (x *State) GetLagMs() uint64 {
 	if x != nil {
 		return x.LagMs
+	}
+	return 0
+}
+
+func (x *State) GetInboxUnixMs() int64 {
+	if x != nil {
+		return x.InboxUnixMs
 	}
 	return 0
 }
@@ -2323,7 +2332,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf3\x06\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x97\a\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2338,7 +2347,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x12receipt_generation\x18\b \x01(\rR\x11receiptGeneration\x12.\n" +
 	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x15\n" +
 	"\x06lag_ms\x18\n" +
-	" \x01(\x04R\x05lagMs\x12\x16\n" +
+	" \x01(\x04R\x05lagMs\x12\"\n" +
+	"\rinbox_unix_ms\x18) \x01(\x03R\vinboxUnixMs\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +

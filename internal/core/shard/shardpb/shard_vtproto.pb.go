@@ -667,6 +667,7 @@ func (m *State) CloneVT() *State {
 	r.ReceiptGeneration = m.ReceiptGeneration
 	r.GenerationBeganMs = m.GenerationBeganMs
 	r.LagMs = m.LagMs
+	r.InboxUnixMs = m.InboxUnixMs
 	r.Common = m.Common
 	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
@@ -2400,6 +2401,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InboxUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.StrandedStates != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedStates))
 		i--
@@ -3591,6 +3599,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.StrandedStates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedStates))
+	}
+	if m.InboxUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InboxUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7799,6 +7810,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxUnixMs", wireType)
+			}
+			m.InboxUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12404,6 +12434,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxUnixMs", wireType)
+			}
+			m.InboxUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
