@@ -50,6 +50,8 @@ func check(calls []*call, faults faults) *judge {
 		j.facts["writes stranded"] += len(t.branches)
 	}
 	j.checkCuts()
+	j.checkLag()
+	j.checkMachines()
 	j.checkConvergence()
 	j.checkCreations()
 	j.facts["faults"], j.facts["takeovers"] = len(faults), len(j.final("east", "takeovers"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -116,6 +117,8 @@ func TestEveryRuleCatchesALie(t *testing.T) {
 		{"P4 a far write is answered within a second", code("owner_unreachable"), func(k *call) { k.End = k.End.Add(time.Second) }},
 		{"P4 a far write is refused once the link is down", code("owner_unreachable"), swap("not_applied", "unknown")},
 		{"P4 a cut and its lag are reported", kind("status"), swap(`"lag_seconds"`, `"other"`)},
+		{"P4 lag covers all the time apart", kind("status"), swap(`"lag_seconds"`, `"other"`)},
+		{"P4 lag covers what reads still lack", kind("status"), swap(`"lag_seconds"`, `"other"`)},
 		{"P5 both regions hold the same", final("digest"), func(k *call) { swap(`"digest":"`, `"digest":"`+k.Region)(k) }},
 		{"P5 the final records are what the writes in force leave", early("list"), func(k *call) { k.Final = true }},
 		{"P6 a restarted node shows no less than before", func(k *call) bool { return early("list")(k) && k.answer().Seq == 0 }, later(time.Minute)},
@@ -157,6 +160,9 @@ func TestRulesOfOtherFaults(t *testing.T) {
 	if check(calls, faults{{start, end, "lost-disks", "east"}}).rules["P1 a loss is reported"].broken == 0 {
 		t.Error("a loss that no takeover reports was allowed")
 	}
+	if check(calls, faults{{start, end, "pause", "east-0"}}).rules["P6 one machine's fault is over in seconds for the others"].broken == 0 {
+		t.Error("one machine may take its region down")
+	}
 }
 
 func TestAnExcuseCoversOnlyWhatItsFaultExplains(t *testing.T) {
@@ -178,6 +184,24 @@ func TestAnExcuseCoversOnlyWhatItsFaultExplains(t *testing.T) {
 	}
 	if tally := check(calls, faults{{start, end, "false-word", "west"}}).rules["P3 a failed condition was false"]; tally == nil || tally.broken == 0 {
 		t.Error("after a false word any condition may fail")
+	}
+}
+
+func TestOnlyIntactNoiseIsRemoved(t *testing.T) {
+	const b = bulk(100)
+	var sent string
+	for i := range 100 {
+		sent += document(fmt.Sprint("write-", i), "a")
+	}
+	wire := b.add(sent)
+	if len(wire) < len(sent)+1000 || b.remove(wire) != sent {
+		t.Fatalf("%d bytes became %d, and then %d", len(sent), len(wire), len(b.remove(wire)))
+	}
+	if b.remove(sent) == sent {
+		t.Error("missing noise is not noticed")
+	}
+	if b.remove(strings.Replace(wire, `"noise":"`, `"noise":"x`, 1)) == sent {
+		t.Error("changed noise is not noticed")
 	}
 }
 

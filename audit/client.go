@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"compress/gzip"
 	"crypto/tls"
 	"crypto/x509"
@@ -31,6 +32,7 @@ type client struct {
 	Regions   map[string][]*node
 
 	http  http.Client
+	bulk  bulk
 	began time.Time
 
 	mu  sync.Mutex
@@ -60,7 +62,11 @@ func record(cluster, path string, work func(*client) error) error {
 }
 
 func connect(cluster string) (*client, error) {
-	c := &client{began: time.Now()}
+	mean, err := strconv.ParseUint(cmp.Or(os.Getenv("BULK"), "0"), 10, 15)
+	if err != nil {
+		return nil, fmt.Errorf("BULK: %w", err)
+	}
+	c := &client{began: time.Now(), bulk: bulk(mean)}
 	text, err := os.ReadFile(cluster)
 	if err != nil {
 		return nil, err
@@ -115,7 +121,7 @@ func (c *client) send(k call, method, path, body string) *call {
 }
 
 func (c *client) exchange(k *call, method, address, body string) error {
-	request, err := http.NewRequest(method, address, strings.NewReader(body))
+	request, err := http.NewRequest(method, address, strings.NewReader(c.bulk.add(body)))
 	if err != nil {
 		return err
 	}
@@ -141,7 +147,7 @@ func (c *client) exchange(k *call, method, address, body string) error {
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	if err == nil {
-		k.Status, k.Body = response.StatusCode, string(text)
+		k.Status, k.Body = response.StatusCode, c.bulk.remove(string(text))
 		k.ETag, k.Token = response.Header.Get("ETag"), response.Header.Get("Homeport-Token")
 		k.Unconfirmed = response.Header.Get("Homeport-Unconfirmed") == "true"
 	}

@@ -68,7 +68,7 @@ func (j *judge) checkService(cut fault, calls []*call) {
 	}
 	for _, k := range calls {
 		a, age, owner := k.answer(), k.Start.Sub(cut.start), owners[[2]string{k.Region, k.Tenant}]
-		served := k.Status != 0 && k.Status < 429
+		served := k.served()
 		switch {
 		case k.Kind == "status" && age > 2*time.Second:
 			j.demand("P4 a cut and its lag are reported", a.State == "serving" && !a.Link.Up && a.Link.Lag > (age-slack/4).Seconds(), k)

@@ -17,6 +17,7 @@ import (
 //	false-word  an operator confirmed a live region down, so P2 is not promised
 //	lost-disks  what the target region acknowledged in this time may be gone with its disks
 //
+// A "pause" of a region also keeps the two apart. Any fault of one node must soon be over for the others.
 // Any other kind only says that the cluster was disturbed, so that a cut near it need not be harmless.
 type fault struct {
 	start, end   time.Time
@@ -52,6 +53,15 @@ func (f fault) overlaps(start, end time.Time) bool {
 // surrounds says that the call began in the fault, and well before its end.
 func (f fault) surrounds(k *call) bool {
 	return k.Start.After(f.start.Add(slack/4)) && k.Start.Before(f.end.Add(-2*slack))
+}
+
+func (f fault) ofOneMachine() bool {
+	return f.target != "-" && f.target != "witness" && !slices.Contains(regions, f.target)
+}
+
+// parts says that nothing passes between the regions.
+func (f fault) parts() bool {
+	return f.kind == "cut" || f.kind == "isolate" || (f.kind == "restart" || f.kind == "pause") && slices.Contains(regions, f.target)
 }
 
 // excuse says whether a fault of this kind overlaps the call. An empty target matches any.

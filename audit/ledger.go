@@ -13,6 +13,9 @@ func (j *judge) checkLedger(t *tenant) {
 		for _, o := range item.Ops {
 			right = right && string(o.Value) == v.doc(o.Key) && string(o.Before) == v.parent.doc(o.Key) && string(o.Current) == last.doc(o.Key)
 		}
+		if slices.ContainsFunc(v.ops, func(o op) bool { return v.parent.records[o.Key] != nil && v.parent.records[o.Key].stranded }) {
+			j.facts["stranded writes that overwrote a stranded one"]++
+		}
 		j.demand("P1 a ledger item has the right before, value and current", right, item.ID, v.place)
 		j.checkResolution(t, item, v)
 	}

@@ -80,6 +80,8 @@ func (b *buyers) act() {
 	b.locked(func() {
 		if t = pick(b.tenants[:firstTenants]); chance(0.1) {
 			t = recent(b.tenants, 8)
+		} else if chance(0.15) {
+			t = pick(b.tenants) // most of these have been left alone for long enough to be on disk only
 		}
 	})
 	switch region, dice := pick(regions), rand.IntN(1000); {
@@ -125,7 +127,7 @@ func (b *buyers) save(t *belief) {
 		t.writes = append(t.writes, w)
 	})
 	for range 3 {
-		if k := b.try(region, t, w); k.Status != 0 && k.Status < 429 || chance(0.5) {
+		if k := b.try(region, t, w); k.served() || chance(0.5) {
 			return
 		}
 		time.Sleep(rand.N(time.Second))
@@ -133,12 +135,12 @@ func (b *buyers) save(t *belief) {
 	}
 }
 
-// repeat sends an earlier write again: one that is still under way, or one from before a takeover.
+// repeat sends an earlier write again: one that is still under way, one from before a takeover, or any.
 func (b *buyers) repeat(region string, t *belief) {
 	var w *write
 	b.locked(func() {
 		if len(t.writes) > 0 {
-			w = recent(t.writes, pick([]int{1, 300}))
+			w = recent(t.writes, pick([]int{1, 1, 300, len(t.writes)}))
 		}
 	})
 	if w != nil {
@@ -165,7 +167,7 @@ func (b *buyers) look(region string, t *belief) {
 		k.Subject = pick(keys)
 	}
 	if chance(0.3) {
-		b.locked(func() { k.After = recent(t.tokens, pick([]int{1, 200})) })
+		b.locked(func() { k.After = recent(t.tokens, pick([]int{1, 1, 200, len(t.tokens)})) })
 	}
 	got := b.read(k)
 	b.locked(func() {

@@ -7,6 +7,8 @@
 //	audit load   CLUSTER.JSON RECORD [RATE]   send load until interrupted, while someone makes faults
 //	audit finish CLUSTER.JSON RECORD          with the faults undone, read all that both regions hold
 //	audit check  RECORD FAULTS                judge the record; fault.go describes the second file
+//
+// With BULK=1000 in the environment of both load and finish, documents are longer by that many bytes on average.
 package main
 
 import (

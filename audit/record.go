@@ -110,6 +110,9 @@ func (c *call) answer() (a answer) {
 
 func (c *call) ok() bool { return c.Status/100 == 2 }
 
+// served says that the answer was about the request, and not about the cluster's health.
+func (c *call) served() bool { return c.Status != 0 && c.Status < 429 }
+
 // refused says that this attempt at a write will never be applied.
 func (c *call) refused() bool { return c.Unsent || strings.Contains(c.Body, `"outcome":"not_applied"`) }
 
