@@ -37,3 +37,29 @@ the cluster comes to rest. One verdict was clean. Once a machine took so long to
 was still running, and it gave up waiting. Twice it reported P5 broken, on one of the audit's tenants: in each cluster a write had hung for 15 s at a machine
 that lost power, and its retry landed between the reading of East and the reading of West. The audit's own reading, a minute later, found the regions
 identical. Run alone, `record` was clean in both clusters.
+
+## The second audit
+
+The store, the keeping of logs and undo, and leadership were then rewritten, so `5dc6f8e` was audited afresh, again without reading the server. The first audit's
+documents were small and its tenants all busy, so it would have tested little but memory. Now:
+
+- One document in eight carries noise that follows from its name. The client checks it and takes it out, so the record stays small. With 192 MiB a node
+  wrote new tables every few seconds.
+- Some calls go to tenants long left alone, and some repeats and tokens are of any age.
+- Two rules hold lag to the truth under any fault: it must cover the time that the regions have been apart, and any write that a later read still lacks. Before, it was judged
+  only in a cut with no other fault near.
+- One rule demands that the other nodes serve everything from 6 s into one machine's fault. No rule was loosened.
+
+**What it found.** *Lag began again from zero when a region restarted.* The first run of the new rules showed it: `rejoining`, link up, lag 0.04 s, and a second later
+a page that lacked a write four seconds old. On separate machines, after 65 s without power, a region said 0.1 s while the link was still cut, and 60 s for a true 74 once it was healed.
+`5dc6f8e` counts from the inbox's last entry. After 74 s without power it never said too little, though up to 177 s.
+
+*That is not mended for empty disks,* which have no last entry: 12 statuses broke the rule, and the rule stands. Reading the record by hand also showed a lag of zero, twice, in the middle of
+a re-seed. No rule sees that, because the region refused reads at the time.
+
+**A false alarm.** A rehearsal broke some 10,000 demands, 157 of them acknowledged writes that were nowhere. They were the oldest of one busy shard, whose logs
+answered `trimmed`. The page had said that logs are trimmed early past a sixteenth of the disk, and the whole disk held half of that; the limit is evidently each shard's share. The page was changed,
+and the audit proper used less noise. The checker needs whole logs, and cannot tell trimming from loss.
+
+**What power loss did not show.** The open files' flags say that the Raft log is written with `O_DIRECT` and `O_DSYNC`. These machines keep direct writes through a power loss, so a missing sync there would have
+passed.
