@@ -58,8 +58,17 @@ Seed 1507: a shard rejoined, was cut off before its `rejoin` entry crossed, and 
 terms at their offsets, so those of the rejoin and of a restart after it were used again. A reader who went by offsets alone would have missed a write,
 though no disk was lost. The ruler now keeps those too, as stranded.
 
+## One write under two keys
+
+Seed 4763: during rival takeovers both regions replayed one item. West did so under the write's idempotency key, and was stranded. In East another
+write had taken that key, so the replay was forced, under a key of its own. Items were matched with retries by key alone, so West's replay stayed open in the ledger,
+and forcing it would have made the write twice. Now a forced replay closes the items of the key that it gave up, and an item that is filed later looks for
+the receipts of its namesakes' forced replays. It does not go by their state, which outlasts the key: a new write, weeks later, would be closed unasked.
+
 ## Not mended
 
+- Seed 4763 the other way round, which no seed has shown but a variant of its test does: the forced replay is the one that is stranded, and the winner
+  replays the item under the write's key. The stranded replay carries only its own key, so nothing matches it, and it stays open.
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that

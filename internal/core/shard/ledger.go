@@ -90,10 +90,8 @@ func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term
 }
 
 func (c *change) noteIfRetried(f *filing, name []byte, write *shardpb.Entry) {
-	if c.tenants.authority(write.Tenant).owner == c.here {
-		if r := c.findReceipt(write.Tenant, write.IdempotencyKey); r != nil && r.fingerprint == write.Fingerprint {
-			f.retried = append(f.retried, &shardpb.Resolution{Item: name, State: superseded})
-		}
+	if c.tenants.authority(write.Tenant).owner == c.here && c.madeAgain(write) {
+		f.retried = append(f.retried, &shardpb.Resolution{Item: name, State: superseded})
 	}
 }
 

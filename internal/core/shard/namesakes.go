@@ -33,12 +33,29 @@ func siftNamesakes(s *sieve, key []byte) {
 	}
 }
 
-// supersedeNamesakes makes a write close the open items that it is a retry of.
-func (c *change) supersedeNamesakes(e *shardpb.Entry) {
-	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
+// madeAgain reports whether a stranded write has since been made here: under its key, or, if another
+// write had taken that, by the forced replay of a namesake. Only receipts say so, since they expire with the key.
+func (c *change) madeAgain(w *shardpb.Entry) bool {
+	first := c.findReceipt(w.Tenant, w.IdempotencyKey)
+	if first == nil {
+		return false
+	}
+	return first.fingerprint == w.Fingerprint || slices.ContainsFunc(c.findNamesakes(hashKey(w.Tenant, w.IdempotencyKey)), func(name []byte) bool {
+		var item shardpb.Item
+		if !c.load(c.item(name), &item) {
+			return false
+		}
+		forced := c.findReceipt(w.Tenant, ownKey(&item))
+		return forced != nil && forced.fingerprint == w.Fingerprint
+	})
+}
+
+// supersedeNamesakes makes a write close the open items of a key that it is a retry of.
+func (c *change) supersedeNamesakes(e *shardpb.Entry, key string) {
+	if c.state.StrandedOpen == 0 || key == "" {
 		return
 	}
-	for _, name := range c.findNamesakes(hashKey(e.Tenant, e.IdempotencyKey)) {
+	for _, name := range c.findNamesakes(hashKey(e.Tenant, key)) {
 		var item shardpb.Item
 		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
 		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
