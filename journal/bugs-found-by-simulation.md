@@ -65,6 +65,12 @@ write had taken that key, so the replay was forced, under a key of its own. Item
 and forcing it would have made the write twice. Now a forced replay closes the items of the key that it gave up, and an item that is filed later looks for
 the receipts of its namesakes' forced replays. It does not go by their state, which outlasts the key: a new write, weeks later, would be closed unasked.
 
+## A last copy that nobody would place
+
+Seed 7716: one of a shard's copies was being sent again, a second's machine was destroyed, and the region restarted. The directory does not trust
+a lone copy while any node is silent, since it may be a relic. So the shard stayed without a leader, even once the operator had vouched for the
+disks: that word reached the copies and not the directory. Now it reaches both, and a lone copy is placed if most of its voters are running.
+
 ## Not mended
 
 - Seed 4763 the other way round, which no seed has shown but a variant of its test does: the forced replay is the one that is stranded, and the winner

@@ -19,6 +19,7 @@ type census struct {
 	recalled     *chart
 	asking       cooldown
 	reminding    cooldown
+	vouched      bool
 }
 
 // doubting reports whether the directory has yet to confirm a placement.
@@ -123,6 +124,19 @@ func (st *steward) found() *chart {
 	return change
 }
 
+// VouchDisks is an operator's word that the silent nodes will not be back. Leader only.
+func (s *Service) VouchDisks() {
+	if st := s.steward; st != nil && st.doubting() {
+		st.census.vouched = true
+		st.noticed()
+	}
+}
+
+// vouchedFor reports whether a group may go on with those of its voters that are here, copies or not.
+func (st *steward) vouchedFor(voters []string) bool {
+	return st.census.vouched && 2*len(without(voters, st.unreported())) > len(voters)
+}
+
 // confirmGroups makes sure of each group whose whereabouts have become clear.
 func (st *steward) confirmGroups() *chart {
 	c, change := st.chart(), &chart{}
@@ -135,7 +149,7 @@ func (st *steward) confirmGroups() *chart {
 		nodes, voters := g.Nodes, s.copy.GetVoters()
 		// Without a leader, a lone copy may be the relic of a group that has moved on to nodes now
 		// silent. Placing it with empty companions would revive it as a second group.
-		if !complete && !s.copy.GetLeading() && 2*s.copies <= len(voters) {
+		if !complete && !s.copy.GetLeading() && 2*s.copies <= len(voters) && !st.vouchedFor(voters) {
 			continue
 		}
 		if len(without(voters, nodes)) > 0 {
