@@ -117,6 +117,7 @@ func TestNoFailoverFrom(t *testing.T) {
 		"a dead witness":                     func(r *run) { r.kill("witness") },
 		"a lost machine":                     func(r *run) { r.kill(r.leader(east)); r.pause(r.leader(west)) },
 		"a lost machine during a cut":        func(r *run) { r.cut(); r.kill(r.leader(east)); r.kill(r.leader(west)) },
+		"a lost follower during a cut":       func(r *run) { r.cut(); r.kill("east-0"); r.kill("west-1") },
 		"a witness that one region has lost": func(r *run) { r.block("east", "witness"); r.block("witness", "east") },
 		"a link that fails one way":          func(r *run) { r.block("east", "west") },
 	} {
