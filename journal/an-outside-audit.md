@@ -63,3 +63,10 @@ and the audit proper used less noise. The checker needs whole logs, and cannot t
 
 **What power loss did not show.** The open files' flags say that the Raft log is written with `O_DIRECT` and `O_DSYNC`. These machines keep direct writes through a power loss, so a missing sync there would have
 passed.
+
+## Once more
+
+Two fixes followed, so `01e2de9` had seven minutes of the same faults, closer together, with the checker unchanged. The verdict was the same: no wrong data, and 9 statuses
+with too little lag from empty disks. `make audit` passes that rule only because it heals the link 30 ms after the wiped region has started; its records hold the same zero, 0.2 s later.
+
+A second reader compared the checker with the first audit's, and found no rule looser. The load is spread a little thinner: the 40 busy tenants are picked outright for 77% of calls, where they had 90%.
