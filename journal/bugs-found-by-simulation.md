@@ -73,6 +73,9 @@ disks: that word reached the copies and not the directory. Now it reaches both, 
 
 ## Not mended
 
+- **Seed 14696 fails on `01e2de9`.** With two sites, each region is frozen in turn, and each time the other is truthfully told that it is down. The first takeover's
+  shards commit it only when they wake, and for a moment answer `stranded` for writes that survive, since the second takeover wins. It is the known flaw of rival takeovers,
+  reached without a false word. The checker was left as it is.
 - Seed 4763 the other way round, which no seed has shown but a variant of its test does: the forced replay is the one that is stranded, and the winner
   replays the item under the write's key. The stranded replay carries only its own key, so nothing matches it, and it stays open.
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.

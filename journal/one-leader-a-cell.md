@@ -29,6 +29,8 @@ leaders, and the twin cell had three links. Wider gaps only trade those costs fo
 packs all of a cell's documents, and a bulk load fell from 498,000 to 422,000 records a second (one run each). A hot tenant shares its
 leader with its whole cell. The paces of catching up were a node's, and had to be raised.
 
+Whole runs of ten minutes afterwards gave 18 to 42 ms on 17 cores, by the machines and the hour; [performance.md](../docs/performance.md) has each.
+
 ## Far writes, and BBR
 
 Far writes got worse with one leader: 117 to 129 ms at p99, with local ones at 23. The excess was close to one more round trip. The

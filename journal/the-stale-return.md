@@ -40,3 +40,9 @@ The time is this work's. The latencies are not only that: [the store](no-memtabl
 The survivor's p99 is still four to seven times what it was just before, and a longer deadline would trade time for that.
 
 **Not built:** filing items in runs, and shipping entries while the undo is still under way. The deadline now sets the time, and neither would change it.
+
+## On separate machines
+
+With the deadline at 50 s, a survivor on two-core machines shed 4% of its writes while it filed, and their p99 was 820 ms. So the deadline is 120 s, and the
+aim of 60 is given up. Three runs then took 118 to 133 s, refused nothing, and had a write p99 of 48 to 51 ms. Those were other machines, and had one more
+change: the records that waiting undos will need are now read ahead, off the loop. Neither change was timed alone.
