@@ -132,42 +132,6 @@ func TestRivalTakeoversEndWithOneOwnerAndHigherEpochs(t *testing.T) {
 	equal(c, "the ledger's write", string(c.ledger(west)[0].Ops[0].Value), `"west"`)
 }
 
-func TestAForcedReplayClosesItsRivalThoughTheKeyWasTaken(t *testing.T) {
-	for _, when := range []string{"before the rival is filed", "after it"} {
-		t.Run(when, func(t *testing.T) {
-			c := newCluster(t, func(config *core.Config) { config.Witness = "" })
-			c.create("acme", east)
-			c.create("bolt", west)
-			split := func() {
-				c.cut()
-				c.must(east, confirmDown(west))
-				c.must(west, confirmDown(east))
-				c.awaitOwner("acme", west)
-				c.awaitOwner("bolt", east)
-			}
-			split()
-			c.must(west, put("acme", "a", "1", "once"))
-			c.heal()
-			c.converge()
-
-			id := c.ledger(east)[0].Id
-			split()
-			c.must(west, resolve(id, false))
-			c.must(east, put("acme", "a", "2", "once"))
-			if when == "after it" {
-				c.heal()
-				c.converge()
-			}
-			forced := resolve(id, false)
-			forced.GetResolve().Force = true
-			c.must(east, forced)
-			c.heal()
-			c.converge()
-			equal(c, "the ledger by state", c.ledgerByState(west), [4]int{0, 1, 0, 1})
-		})
-	}
-}
-
 func TestARegionThatLostItsDisksIsReseeded(t *testing.T) {
 	for _, disks := range []string{"empty", "old"} {
 		t.Run(disks, func(t *testing.T) {

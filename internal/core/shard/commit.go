@@ -66,7 +66,7 @@ func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	undo := waitingUndo{floor: c.account.UndoFloor, lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
-	c.supersedeNamesakes(e, e.IdempotencyKey)
+	c.supersedeNamesakes(e)
 	c.attachDictionaries(e)
 	undo.offset = c.append(e)
 	c.keepUndo(undo)
@@ -84,7 +84,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
-		c.keepReceipt(e.Tenant, e.IdempotencyKey, receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
+		c.keepReceipt(e.Tenant, receiptKey(e), receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
 	}
 }
 
@@ -107,7 +107,7 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	if e.IdempotencyKey != "" {
-		c.dropReceipt(e.Tenant, e.IdempotencyKey)
+		c.dropReceipt(e.Tenant, receiptKey(e))
 	}
 }
 

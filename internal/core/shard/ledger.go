@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -51,8 +50,8 @@ func itemPosition(item *shardpb.Item) ownership.Position {
 	return ownership.Position{Origin: item.Origin, Incarnation: item.Write.Incarnation, Offset: item.Offset, Term: ownership.Term(item.Write.Term)}
 }
 
-// file counts a stranded entry and, if it is a write, puts it in the ledger and returns its name there.
-func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) (name []byte) {
+// file counts a stranded entry and, if it is a write, puts it in the ledger and returns its item.
+func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) (item *shardpb.Item) {
 	c.restated = true
 	switch e.Kind {
 	case shardpb.Kind_KIND_REJOIN:
@@ -64,14 +63,13 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
 		c.state.StrandedOpen++
-		name = itemName(p, e)
+		name := itemName(p, e)
 		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
-		c.set(c.item(name), codec.Encode(&shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}))
-		if e.IdempotencyKey != "" {
-			c.addNamesake(hashKey(e.Tenant, e.IdempotencyKey), name)
-		}
+		item = &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
+		c.set(c.item(name), codec.Encode(item))
+		c.addNamesake(hashKey(e.Tenant, replayKey(item)), name)
 	}
-	return name
+	return item
 }
 
 // filing gathers what the other region's stranded entries call for in this one.
@@ -82,16 +80,19 @@ type filing struct {
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
 func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
-	name := c.file(c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
+	item := c.file(c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
-	if name != nil {
-		c.noteIfRetried(f, name, e)
+	if item != nil {
+		c.noteIfRetried(f, item)
 	}
 }
 
-func (c *change) noteIfRetried(f *filing, name []byte, write *shardpb.Entry) {
-	if c.tenants.authority(write.Tenant).owner == c.here && c.madeAgain(write) {
-		f.retried = append(f.retried, &shardpb.Resolution{Item: name, State: superseded})
+func (c *change) noteIfRetried(f *filing, item *shardpb.Item) {
+	if c.tenants.authority(item.Write.Tenant).owner != c.here {
+		return
+	}
+	if made, _ := c.madeAgain(item); made {
+		f.retried = append(f.retried, &shardpb.Resolution{Item: itemName(itemPosition(item), item.Write), State: superseded})
 	}
 }
 
@@ -105,10 +106,10 @@ func (c *change) matchEarlierTerms() {
 	}
 	var f filing
 	start, end := c.table(tableLedger)
-	c.scan(start, end, func(key, value []byte) bool {
+	c.scan(start, end, func(_, value []byte) bool {
 		var item shardpb.Item
 		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < a.Term {
-			c.noteIfRetried(&f, bytes.Clone(c.rest(key)), item.Write)
+			c.noteIfRetried(&f, &item)
 		}
 		return c.err == nil
 	})

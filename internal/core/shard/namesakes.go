@@ -8,9 +8,20 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
-// Namesakes are the ledger's items that carry one idempotency key. Every item that is filed asks
-// for them, and so does every write for as long as any item is open, which may be weeks. Nearly
-// always there are none, and a sieve says so without the store. They never expire, so it has one generation.
+// Namesakes are the ledger's items that would be replayed under one idempotency key: a write, and any
+// retries and replays of it that were stranded in their turn. Making one of them again closes all.
+//
+// Every item that is filed asks for them, and so does every write for as long as any item is open,
+// which may be weeks. Nearly always there are none, and a sieve says so without the store. They never
+// expire, so it has one generation.
+
+// replayKey is the idempotency key of an item's write, or one made up for it if it had none.
+func replayKey(item *shardpb.Item) string {
+	if key := item.Write.IdempotencyKey; key != "" {
+		return key
+	}
+	return "stranded:" + itemPosition(item).ETag()
+}
 
 func (c *change) findNamesakes(h keyHash) (names [][]byte) {
 	if !c.shard.filed.mayHold(0, h) {
@@ -33,29 +44,23 @@ func siftNamesakes(s *sieve, key []byte) {
 	}
 }
 
-// madeAgain reports whether a stranded write has since been made here: under its key, or, if another
-// write had taken that, by the forced replay of a namesake. Only receipts say so, since they expire with the key.
-func (c *change) madeAgain(w *shardpb.Entry) bool {
-	first := c.findReceipt(w.Tenant, w.IdempotencyKey)
-	if first == nil {
-		return false
+// madeAgain reports whether an item's write has since been made here, and whether a different write has
+// taken its key. Only receipts are asked, and not its namesakes' states, since they expire with the key.
+func (c *change) madeAgain(item *shardpb.Item) (made, keyTaken bool) {
+	w, key := item.Write, replayKey(item)
+	first := c.findReceipt(w.Tenant, key)
+	if first == nil || first.fingerprint == w.Fingerprint {
+		return first != nil, false
 	}
-	return first.fingerprint == w.Fingerprint || slices.ContainsFunc(c.findNamesakes(hashKey(w.Tenant, w.IdempotencyKey)), func(name []byte) bool {
-		var item shardpb.Item
-		if !c.load(c.item(name), &item) {
-			return false
-		}
-		forced := c.findReceipt(w.Tenant, ownKey(&item))
-		return forced != nil && forced.fingerprint == w.Fingerprint
-	})
+	return c.findReceipt(w.Tenant, spareKey(key, w.Fingerprint)) != nil, true
 }
 
-// supersedeNamesakes makes a write close the open items of a key that it is a retry of.
-func (c *change) supersedeNamesakes(e *shardpb.Entry, key string) {
-	if c.state.StrandedOpen == 0 || key == "" {
+// supersedeNamesakes makes a write close the open items that it repeats.
+func (c *change) supersedeNamesakes(e *shardpb.Entry) {
+	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
 		return
 	}
-	for _, name := range c.findNamesakes(hashKey(e.Tenant, key)) {
+	for _, name := range c.findNamesakes(hashKey(e.Tenant, e.IdempotencyKey)) {
 		var item shardpb.Item
 		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
 		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {

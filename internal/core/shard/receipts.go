@@ -2,8 +2,10 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -34,6 +36,19 @@ func parseReceipt(b []byte) *receipt {
 	r := &receipt{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
 	uvarints(b[9:], &r.offset, &r.epoch, &r.seq)
 	return r
+}
+
+// receiptKey returns what a write's receipt is kept under: its idempotency key, unless another write has that.
+func receiptKey(w *shardpb.Entry) string {
+	if w.KeyTaken {
+		return spareKey(w.IdempotencyKey, w.Fingerprint)
+	}
+	return w.IdempotencyKey
+}
+
+// spareKey is the same for every forced replay of one write, whichever item of the ledger it was made from.
+func spareKey(key string, fingerprint uint64) string {
+	return fmt.Sprintf("%s\x00%x", key, fingerprint)
 }
 
 // Remembers reports whether a write with this idempotency key has been applied here.

@@ -56,19 +56,13 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	if !c.tenants.current(w.Tenant).exists() {
 		return noSuchTenant(w.Tenant)
 	}
-	key := w.IdempotencyKey
-	if key == "" {
-		key = ownKey(item)
+	made, keyTaken := c.madeAgain(item)
+	if made {
+		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
+		return nil
 	}
-	if first := c.findReceipt(w.Tenant, key); first != nil {
-		if first.fingerprint == w.Fingerprint {
-			c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
-			return nil
-		}
-		if !r.Request.Force {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "its idempotency key has since been used for a different write; compare them, then discard it or force the replay")
-		}
-		key = ownKey(item)
+	if keyTaken && !r.Request.Force {
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "its idempotency key has since been used for a different write; compare them, then discard it or force the replay")
 	}
 	before, e := c.overwritten(w.Tenant, w.Ops, false)
 	if e != nil {
@@ -80,16 +74,9 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
 		}
 	}
-	again := &shardpb.Entry{
-		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: key, Fingerprint: w.Fingerprint,
+	c.write(&shardpb.Entry{
+		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: keyTaken, Fingerprint: w.Fingerprint,
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor}},
-	}
-	if key != w.IdempotencyKey {
-		c.supersedeNamesakes(again, w.IdempotencyKey)
-	}
-	c.write(again, before)
+	}, before)
 	return nil
 }
-
-// ownKey is the idempotency key of an item's replay if its write had none, or another write has taken it.
-func ownKey(item *shardpb.Item) string { return "stranded:" + itemPosition(item).ETag() }

@@ -1223,6 +1223,8 @@ type Entry struct {
 	Ops            []*homeportv1.Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
 	IdempotencyKey string           `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Fingerprint    uint64           `protobuf:"fixed64,16,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// It is a replay that was forced though a different write had taken its key.
+	KeyTaken bool `protobuf:"varint,18,opt,name=key_taken,json=keyTaken,proto3" json:"key_taken,omitempty"`
 	// Those that this entry is the first of its log to need.
 	Dictionaries [][]byte `protobuf:"bytes,17,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
@@ -1324,6 +1326,13 @@ func (x *Entry) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Entry) GetKeyTaken() bool {
+	if x != nil {
+		return x.KeyTaken
+	}
+	return false
 }
 
 func (x *Entry) GetDictionaries() [][]byte {
@@ -2282,7 +2291,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xc9\x04\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xe6\x04\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -2291,7 +2300,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12!\n" +
 	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
 	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12 \n" +
-	"\vfingerprint\x18\x10 \x01(\x06R\vfingerprint\x12\"\n" +
+	"\vfingerprint\x18\x10 \x01(\x06R\vfingerprint\x12\x1b\n" +
+	"\tkey_taken\x18\x12 \x01(\bR\bkeyTaken\x12\"\n" +
 	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12(\n" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +

@@ -477,6 +477,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Seq = m.Seq
 	r.IdempotencyKey = m.IdempotencyKey
 	r.Fingerprint = m.Fingerprint
+	r.KeyTaken = m.KeyTaken
 	r.Undo = m.Undo.CloneVT()
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
@@ -1920,6 +1921,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyTaken {
+		i--
+		if m.KeyTaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Dictionaries) > 0 {
 		for iNdEx := len(m.Dictionaries) - 1; iNdEx >= 0; iNdEx-- {
@@ -3372,6 +3385,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeyTaken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6452,6 +6468,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			m.Dictionaries = append(m.Dictionaries, make([]byte, postIndex-iNdEx))
 			copy(m.Dictionaries[len(m.Dictionaries)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyTaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeyTaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11065,6 +11101,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Dictionaries = append(m.Dictionaries, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyTaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeyTaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
