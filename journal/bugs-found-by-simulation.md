@@ -62,8 +62,31 @@ though no disk was lost. The ruler now keeps those too, as stranded.
 
 Seed 4763: during rival takeovers both regions replayed one item. West did so under the write's idempotency key, and was stranded. In East another
 write had taken that key, so the replay was forced, under a key of its own. Items were matched with retries by key alone, so West's replay stayed open in the ledger,
-and forcing it would have made the write twice. Now a forced replay closes the items of the key that it gave up, and an item that is filed later looks for
-the receipts of its namesakes' forced replays. It does not go by their state, which outlasts the key: a new write, weeks later, would be closed unasked.
+and forcing it would have made the write twice. The first mend had a forced replay close the items of the key that it gave up.
+
+That was half of it. The other way round, the forced replay is the one that is stranded. It carried only its made-up key, so nothing matched it, and replaying
+it made the write twice. No seed showed that; a variant of the test did, and then a third case: replaying a stranded replay left open the item that it was of.
+All three came of a write changing its name. Now it never does. A forced replay keeps its write's key, with a flag, and only its *receipt* moves, to a place named by
+the key and the write's fingerprint. A write with no key is filed under the one that its replay would have. So every copy of a write in the ledger has one
+key, whichever is made again closes the rest, and the search through other items' receipts is gone. Matching still goes by receipts, and not by the items' states,
+which outlast the key: a new write, weeks later, would be closed unasked.
+
+## A ruler that slept
+
+Seed 14696, with two sites: West is told that East is down, decides to take over, and is frozen before its shards have. East wakes, is told as truly that West is down, and
+takes over in a higher term. West then woke, carried out its old decision, and called East's writes `stranded`. They survived.
+
+We had first put this down to the known flaw of rival takeovers, and that was wrong. West could have known: its lease had lapsed, which is just what a lapse is there to show.
+The lease guarded only writes. But a takeover is an act of the same authority, and so is saying that one stands.
+
+| Mend | |
+|---|---|
+| A shard takes over only under a lease | Passes the seed. But a region that is frozen a moment later has taken over, and wakes to give the same answer |
+| `stranded` is said only under a lease, until the other region has accepted the takeover | Stops the answer. But the woken region still makes a takeover that can only lose |
+| `stranded` is said only once the other region has accepted | Final, but a dead region never accepts, and a client would wait for a write that will not come |
+
+We took the first two. A region without a lease says `not_caught_up`. What remains cannot be mended with two sites: a ruler that says `stranded` under its lease, and
+is then overridden by an operator, has said what was true at the time.
 
 ## A last copy that nobody would place
 
@@ -73,11 +96,6 @@ disks: that word reached the copies and not the directory. Now it reaches both, 
 
 ## Not mended
 
-- **Seed 14696 fails on `01e2de9`.** With two sites, each region is frozen in turn, and each time the other is truthfully told that it is down. The first takeover's
-  shards commit it only when they wake, and for a moment answer `stranded` for writes that survive, since the second takeover wins. It is the known flaw of rival takeovers,
-  reached without a false word. The checker was left as it is.
-- Seed 4763 the other way round, which no seed has shown but a variant of its test does: the forced replay is the one that is stranded, and the winner
-  replays the item under the write's key. The stranded replay carries only its own key, so nothing matches it, and it stays open.
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that

@@ -31,6 +31,8 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | count a lease from its arrival | core: `TestAGrantThatArrivesLateDoesNotLastLonger` | new |
 | P2 | let the witness grant to the accused | witness: `TestOnlyALaterAttemptReleasesAVote` |  |
 | P2 | revive a lapsed lease between two sites | lease: `TestBetweenTwoSitesAFrozenRegionComesBackFenced` |  |
+| P2 | take over without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | A real bug, seed 14696 |
+| P2 | call a write stranded without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | The same |
 | P2 | ignore the epoch that a write asks for | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P2 | judge the owner only before proposing | core: `TestWritesInFlightBehindAMoveGoToTheNewOwner` | new |
 | P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |

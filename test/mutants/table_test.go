@@ -75,7 +75,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep the key of an undone write",
-		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, e.IdempotencyKey)", ""}},
+		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, receiptKey(e))", ""}},
 		simulator,
 	},
 	{
@@ -119,6 +119,16 @@ var mutants = []mutant{
 		"revive a lapsed lease between two sites",
 		[]edit{{"lease/keeper.go", "return now < k.share.expires", "return true"}},
 		catcher{"internal/core/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
+	},
+	{
+		"take over without a lease",
+		[]edit{{"mirror/upkeep.go", "case due && !s.mirror.lease.Holds(standing.Term):", "case false:"}},
+		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
+	},
+	{
+		"call a write stranded without a lease",
+		[]edit{{"router/read.go", "answer == shard.Provisional && r.unconfirmed()", "false"}},
+		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
 	},
 	{
 		"ignore the epoch that a write asks for",

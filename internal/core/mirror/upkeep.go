@@ -58,6 +58,8 @@ func (s *stream) tend(standing lease.Standing) {
 		s.undo()
 	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
+	case due && !s.mirror.lease.Holds(standing.Term):
+		// The region may have been down since it decided, and the other truly told so.
 	case due && (a.Readable() || alone && a.MayTakeOver()):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
 	case due && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():

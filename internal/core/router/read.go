@@ -60,12 +60,16 @@ func (r *Router) readAll(s *shard.Shard, jobs []*job) {
 }
 
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
+	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
 	case answer == shard.Early:
 		if r.await(j, s, response); j.Question != nil {
 			r.inquire(j, s)
 		}
-	case answer == shard.Doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
+	case answer == shard.Provisional && r.unconfirmed():
+		r.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
+			r.region.Name(), r.region.Other().Name()))
+	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.pass(j, s, response)
 	case answer != shard.Unfit:
 		r.respond(j, response)

@@ -84,6 +84,9 @@ func (r *reading) await(tenant, token string) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the token's write has not reached this copy in %s; try again, read in %s, or read without the token",
 			r.view.Region.Name(), p.Origin.Name())
 	case ownership.Stranded:
+		if r.view.CutOpen() {
+			r.answer = Provisional
+		}
 		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
 	case ownership.Lost:
 		return LostToken()

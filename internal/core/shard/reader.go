@@ -14,6 +14,9 @@ const (
 	Early
 	// Doubtful is for the client only if the leader cannot be asked: the copy may just be behind.
 	Doubtful
+	// Provisional is for the client only under a lease: it rests on a takeover that the other region has
+	// not accepted, and may have overridden. From a follower it is Doubtful too.
+	Provisional
 	// Unfit is a refusal; another copy, or this one later, may do better.
 	Unfit
 )

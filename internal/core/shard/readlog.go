@@ -78,10 +78,12 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		}
 	} else if q.Origin != r.view.Region && r.view.CutOpen() && q.GetAfter() > log.End {
 		fate = ownership.Stranded
-		r.doubt() // the rejoin may have reached other copies
 	}
 	switch fate {
 	case ownership.Stranded:
+		if r.view.CutOpen() {
+			r.answer = Provisional
+		}
 		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
 			"take them back, and read on from that offset", r.view.Cut)
 	case ownership.Lost:
