@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/node/api/rest"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -28,9 +28,9 @@ func ofRegion(region pb.Region, message proto.Message) labelled {
 func encode(value any) []byte {
 	switch value := value.(type) {
 	case proto.Message:
-		return api.JSON(value)
+		return rest.JSON(value)
 	case labelled:
-		return fmt.Appendf(nil, `{%q:%q,%s`, value.name, value.value, api.JSON(value.message)[1:])
+		return fmt.Appendf(nil, `{%q:%q,%s`, value.name, value.value, rest.JSON(value.message)[1:])
 	}
 	encoded, err := json.Marshal(value)
 	cobra.CheckErr(err)

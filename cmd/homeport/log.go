@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -68,13 +66,11 @@ type tail struct {
 
 func (t *tail) logs(names []string) (logs []*pb.ReadLogRequest, _ error) {
 	for _, name := range names {
-		region, number, _ := strings.Cut(name, ".")
-		origin, badRegion := pb.ParseRegion(region)
-		shard, badShard := strconv.ParseUint(number, 10, 32)
-		if badRegion != nil || badShard != nil {
+		origin, shard, ok := pb.ParseLogName(name)
+		if !ok {
 			return nil, fmt.Errorf("%q is no log's name, as east.17 is; for a tenant's entries, use --tenant", name)
 		}
-		logs = append(logs, &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard)})
+		logs = append(logs, &pb.ReadLogRequest{Origin: origin, Shard: shard})
 	}
 	if len(logs) > 0 {
 		return logs, nil

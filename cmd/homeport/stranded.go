@@ -30,25 +30,25 @@ func filterFlags(command *cobra.Command) *reconcile.Filter {
 	return filter
 }
 
+// stateValue is a state as a flag. Zero is "any".
 type stateValue pb.StrandedState
 
-func (v *stateValue) String() string { return stateName(pb.StrandedState(*v)) }
-func (v *stateValue) Type() string   { return "state" }
+func (v *stateValue) Type() string { return "state" }
 
-func (v *stateValue) Set(name string) error {
-	for number := range pb.StrandedState_name {
-		if *v = stateValue(number); v.String() == name {
-			return nil
-		}
-	}
-	return errors.New("it must be open, replayed, discarded, superseded or any")
-}
-
-func stateName(state pb.StrandedState) string {
-	if state == 0 {
+func (v *stateValue) String() string {
+	if *v == 0 {
 		return "any"
 	}
-	return strings.ToLower(strings.TrimPrefix(state.String(), "STRANDED_STATE_"))
+	return pb.StrandedState(*v).Name()
+}
+
+func (v *stateValue) Set(name string) error {
+	state, err := pb.ParseStrandedState(name)
+	if err != nil && name != "any" {
+		return errors.New("it must be open, replayed, discarded, superseded or any")
+	}
+	*v = stateValue(state)
+	return nil
 }
 
 func stateFlag(command *cobra.Command, state *pb.StrandedState) {
@@ -77,7 +77,7 @@ func strandedListCommand() *cobra.Command {
 				defer s.note("There are more. Narrow them with --tenant, or see them all with --limit 0.")
 				break
 			}
-			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), stateName(w.State), describeOps(w.Ops), w.Id)
+			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), describeOps(w.Ops), w.Id)
 		}
 		return table.end("There are no such stranded writes.", nil)
 	})
@@ -133,7 +133,7 @@ func describeStranded(w *pb.StrandedWrite) string {
 	}
 	switch {
 	case w.State != reconcile.Open:
-		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", stateName(w.State), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
+		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
 	case reconcile.Conflicts(w):
 		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\notherwise discard it, or replay it with --force.")
 	default:

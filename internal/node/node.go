@@ -22,7 +22,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
-	"tidewell.dev/homeport/internal/node/console"
 	"tidewell.dev/homeport/internal/system/direct"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/pace"
@@ -134,7 +133,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	}
 	server := api.New(api.Config{
 		Backend: running, Node: n.Name, Region: n.region, AdminToken: n.token,
-		TLS: n.forClients(), Registry: n.registry, Log: n.log, Console: console.Handler(),
+		TLS: n.forClients(), Registry: n.registry, Log: n.log,
 	})
 	n.traffic.server.Store(server)
 	go threads.Govern(ctx) // only now, since the parts have sized themselves by the most there may be

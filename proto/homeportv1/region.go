@@ -3,6 +3,8 @@ package homeportv1
 import (
 	"fmt"
 	"hash/crc32"
+	"strconv"
+	"strings"
 )
 
 // The two regions.
@@ -41,6 +43,14 @@ func (r Region) Name() string {
 
 // LogName returns the name of a region's log for a shard, such as "east.17".
 func LogName(origin Region, shard uint32) string { return fmt.Sprintf("%s.%d", origin.Name(), shard) }
+
+// ParseLogName is the inverse of LogName.
+func ParseLogName(name string) (origin Region, shard uint32, ok bool) {
+	region, number, _ := strings.Cut(name, ".")
+	origin, _ = ParseRegion(region)
+	n, _ := strconv.ParseUint(number, 10, 32)
+	return origin, uint32(n), origin.Valid() && LogName(origin, uint32(n)) == name
+}
 
 // ShardOf returns a tenant's shard, the same in both regions: the CRC-32 (IEEE) of its name, which
 // every language has, mixed by a multiplication and scaled to the number of shards.

@@ -1,6 +1,10 @@
 package homeportv1
 
-import "cmp"
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // Tenant returns the tenant that a request names, or "" if it names none.
 func (r *Request) Tenant() string {
@@ -42,4 +46,10 @@ func (r *Request) MayAskFar() bool {
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
+}
+
+// Message returns the body of a response, of whatever kind it is. The response must have one.
+func (r *Response) Message() proto.Message {
+	envelope := r.ProtoReflect()
+	return envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().ByName("body"))).Message().Interface()
 }

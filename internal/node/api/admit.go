@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -21,6 +22,17 @@ type pass struct {
 	weight   int
 }
 
+// authenticate returns the token in an Authorization header, and whose it is.
+func (s *Server) authenticate(authorization string) (token auth.Hash, caller *pb.Credential, refusal *pb.Error) {
+	if token, refusal = auth.Bearer(authorization); refusal == nil {
+		caller, refusal = s.keyring.Identify(token)
+	}
+	if refusal != nil {
+		s.meter.unknown.count(refusal.Code)
+	}
+	return token, caller, refusal
+}
+
 // admit is the one way in. An admitted request must be given to submitted once the backend's Submit
 // has returned, and to answered once it has replied.
 func (s *Server) admit(caller *pb.Credential, request *pb.Request, now time.Time) (pass, *pb.Error) {
@@ -28,7 +40,7 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, now time.Time
 	p.both, p.hasToken = request.GetCommit().GetBoth(), request.GetGet().GetAfter() != ""
 	refusal := auth.Authorize(caller, request)
 	if refusal == nil {
-		refusal = validate(request)
+		refusal = validate.Request(request)
 	}
 	if refusal == nil && s.draining.Err() != nil {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")

@@ -11,6 +11,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -89,7 +90,7 @@ func (e *exchange) receive() {
 		}
 		caller, refusal := e.server.caller(e.ctx)
 		if refusal == nil {
-			encoded, refusal = splitBatch(encoded[:0], frame)
+			encoded, refusal = validate.Batch(encoded[:0], frame)
 		}
 		switch {
 		case refusal != nil:
@@ -152,7 +153,7 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) {
 	requests, passes := make([]*pb.Request, 0, len(encoded)), make([]admitted, 0, len(encoded))
 	for _, bytes := range encoded {
 		var p pass
-		request, refusal := decodeRequest(bytes)
+		request, refusal := validate.Decode(bytes)
 		if refusal != nil {
 			e.server.meter.unknown.count(refusal.Code)
 		} else {

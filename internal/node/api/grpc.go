@@ -9,13 +9,13 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -53,14 +53,25 @@ func (s *Server) service() *grpc.ServiceDesc {
 	service := pb.Homeport_ServiceDesc
 	service.Streams = []grpc.StreamDesc{{StreamName: "Exchange", ServerStreams: true, ClientStreams: true, Handler: s.exchange}}
 	service.Methods = nil
-	for method := range each(pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()) {
-		for field := range bodies(&pb.Request{}) {
+	methods := pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		method := methods.Get(i)
+		for _, field := range requestKinds() {
 			if field.Message() == method.Input() {
 				service.Methods = append(service.Methods, grpc.MethodDesc{MethodName: string(method.Name()), Handler: s.unary(field)})
 			}
 		}
 	}
 	return &service
+}
+
+// requestKinds returns the fields of a Request that can be its body.
+func requestKinds() (kinds []protoreflect.FieldDescriptor) {
+	fields := (&pb.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
+	for i := range fields.Len() {
+		kinds = append(kinds, fields.Get(i))
+	}
+	return kinds
 }
 
 type tokenKey struct{}
@@ -70,12 +81,8 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
 		return s.tolerate(ctx)
 	}
-	token, refusal := auth.Bearer(strings.Join(call.Header.Get("authorization"), ","))
-	if refusal == nil {
-		_, refusal = s.keyring.Identify(token)
-	}
+	token, _, refusal := s.authenticate(strings.Join(call.Header.Get("authorization"), ","))
 	if refusal != nil {
-		s.meter.unknown.count(refusal.Code)
 		return nil, statusOf(refusal)
 	}
 	return context.WithValue(ctx, tokenKey{}, token), nil
@@ -111,7 +118,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		if refusal != nil {
 			return nil, statusOf(refusal)
 		}
-		request, refusal := decodeRequest(protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
+		request, refusal := validate.Decode(protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
 		if refusal != nil {
 			s.meter.unknown.count(refusal.Code)
 			return nil, statusOf(refusal)
@@ -123,18 +130,9 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			if refusal := response.GetError(); refusal != nil {
 				err = statusOf(refusal)
 			} else {
-				answer = bodyOf(response).Interface()
+				answer = response.Message()
 			}
 		})
 		return answer, err
 	}
-}
-
-func statusOf(refusal *pb.Error) error {
-	plain := status.New(meaningOf(refusal.Code).grpc, refusal.Error())
-	detailed, err := plain.WithDetails(refusal)
-	if err != nil {
-		return plain.Err()
-	}
-	return detailed.Err()
 }

@@ -10,8 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -41,6 +43,12 @@ func TestUnaryCallsTakeTheSamePathAsTheRest(t *testing.T) {
 	}
 	if got, want := len(s.service().Methods), len(pb.Homeport_ServiceDesc.Methods); got != want {
 		t.Errorf("%d of %d unary methods are served", got, want)
+	}
+}
+
+func TestEveryCodeHasAStatus(t *testing.T) {
+	if len(statuses) != len(pb.Code_name)-1 {
+		t.Error("some code has no status")
 	}
 }
 
@@ -177,20 +185,30 @@ func TestShutdownLetsRequestsFinish(t *testing.T) {
 
 // FuzzBatch checks that whatever is admitted is still the same request when it is passed on.
 func FuzzBatch(f *testing.F) {
-	for field := range bodies(&pb.Request{}) {
+	requests := []*pb.Request{
+		{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k", Value: []byte(awkward), IfMatch: "e"}}}}},
+		{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: pb.West, Tenants: []string{"acme"}}}},
+	}
+	for _, kind := range requestKinds() {
 		request := &pb.Request{Id: 3}
-		populate(request.ProtoReflect().Mutable(field).Message())
+		body := request.ProtoReflect().Mutable(kind).Message()
+		if tenant := kind.Message().Fields().ByName("tenant"); tenant != nil {
+			body.Set(tenant, protoreflect.ValueOf("acme"))
+		}
+		requests = append(requests, request)
+	}
+	for _, request := range requests {
 		f.Add(must((&pb.RequestBatch{Requests: []*pb.Request{request, get(1, "acme")}}).MarshalVT()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		encoded, _ := splitBatch(nil, data)
+		encoded, _ := validate.Batch(nil, data)
 		for _, bytes := range encoded {
-			request, refusal := decodeRequest(bytes)
-			if refusal != nil || validate(request) != nil {
+			request, refusal := validate.Decode(bytes)
+			if refusal != nil || validate.Request(request) != nil {
 				continue
 			}
-			again, refusal := decodeRequest(must(request.MarshalVT()))
-			if refusal != nil || validate(again) != nil || again.Id != request.Id || again.Tenant() != request.Tenant() {
+			again, refusal := validate.Decode(must(request.MarshalVT()))
+			if refusal != nil || validate.Request(again) != nil || again.Id != request.Id || again.Tenant() != request.Tenant() {
 				t.Errorf("%v is admitted, but would reach another node as %v, %v", request, again, refusal)
 			}
 		}

@@ -8,80 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/danielgtaylor/huma/v2"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // awkward would be changed by any re-encoding.
 const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
-
-// populate sets every field of a message.
-func populate(message protoreflect.Message) {
-	for field := range each(message.Descriptor().Fields()) {
-		value := message.NewField(field)
-		if field.IsList() {
-			value = value.List().NewElement()
-		}
-		switch field.Kind() {
-		case protoreflect.MessageKind:
-			populate(value.Message())
-		case protoreflect.StringKind:
-			value = protoreflect.ValueOf("text")
-		case protoreflect.BytesKind:
-			value = protoreflect.ValueOf([]byte(awkward))
-		case protoreflect.EnumKind:
-			value = protoreflect.ValueOfEnum(1)
-		case protoreflect.Uint64Kind:
-			value = protoreflect.ValueOf(uint64(7))
-		}
-		if field.IsList() {
-			message.Mutable(field).List().Append(value)
-		} else {
-			message.Set(field, value)
-		}
-	}
-}
-
-func TestEveryMessageRendersAsItsSchemaSays(t *testing.T) {
-	for field := range bodies(&pb.Response{}) {
-		schemas := huma.NewMapRegistry(schemaPrefix, huma.DefaultSchemaNamer)
-		schema := messageSchema(schemas, field.Message())
-		for _, s := range schemas.Map() {
-			s.AdditionalProperties = false
-			s.PrecomputeMessages()
-		}
-		message := (&pb.Response{}).ProtoReflect().Mutable(field).Message()
-		populate(message)
-		text := appendMessage(nil, message)
-		var parsed any
-		if err := json.Unmarshal(text, &parsed); err != nil {
-			t.Fatalf("%s: %v", text, err)
-		}
-		var result huma.ValidateResult
-		if huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, parsed, &result); len(result.Errors) > 0 {
-			t.Errorf("%s: %v", text, result.Errors)
-		}
-	}
-}
-
-func TestLedgerItemKeepsDocumentsAndShowsAbsenceAsNull(t *testing.T) {
-	op := &pb.StrandedOp{Key: "k", Value: []byte(awkward)}
-	if got, want := string(appendMessage(nil, op.ProtoReflect())), `{"key":"k","before":null,"value":`+awkward+`,"current":null}`; got != want {
-		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
-func FuzzString(f *testing.F) {
-	f.Add("\"\\\x00\n\xff é")
-	f.Fuzz(func(t *testing.T, s string) {
-		var back string
-		if text := appendString(nil, s); json.Unmarshal(text, &back) != nil || back != strings.ToValidUTF8(s, "\uFFFD") {
-			t.Errorf("%q became %s", s, text)
-		}
-	})
-}
 
 func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
@@ -101,7 +33,7 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 		{pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "x"), 503, `"outcome":"unknown"`, "Content-Type"},
 		{errOverloaded(), 429, `"outcome":"not_applied"`, "Retry-After"},
 		{pb.Errorf(pb.Code_CODE_DISK_FULL, "x"), 507, `"code":"disk_full"`, "Content-Type"},
-		{pb.Errorf(pb.Code_CODE_LOST, "x"), 410, `"code":"lost"`, unconfirmedHeader},
+		{pb.Errorf(pb.Code_CODE_LOST, "x"), 410, `"code":"lost"`, "Homeport-Unconfirmed"},
 	} {
 		response = c.refusal.Response()
 		response.Unconfirmed = true
@@ -109,9 +41,6 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 		if w.Code != c.status || !strings.Contains(w.Body.String(), c.body) || w.Header().Get(c.header) == "" {
 			t.Errorf("%v gave %d %v %s", c.refusal, w.Code, w.Header(), w.Body)
 		}
-	}
-	if len(meanings) != len(pb.Code_name)-1 {
-		t.Error("some code has no status")
 	}
 }
 
@@ -129,7 +58,7 @@ func TestOnlyQuestionsThatWaitForNothingGoFar(t *testing.T) {
 	}
 	// The router serves a get from its own copy before it looks at the flag.
 	read := get(1, "acme")
-	if read.Far = true; validate(read) == nil {
+	if read.Far = true; validate.Request(read) == nil {
 		t.Error("a record may be asked for from afar")
 	}
 }
@@ -157,7 +86,10 @@ func FuzzHTTP(f *testing.F) {
 		r.Header.Set(name, value)
 		submitted = nil
 		w := serveHTTP(s, r)
-		var p problem
+		var p struct {
+			Status int
+			Code   string
+		}
 		if json.Unmarshal(w.Body.Bytes(), &p) != nil || p.Status != w.Code || (p.Code == "fenced") != (submitted != nil) {
 			t.Errorf("got %d %s after submitting %v", w.Code, w.Body, submitted)
 		}

@@ -79,7 +79,7 @@ func newMeter(registry *prometheus.Registry, gates *gates) *meter {
 		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "homeport_streams_open", Help: "Open Exchange streams."}),
 		requests: prometheus.NewDesc("homeport_requests_total", "Requests that entered at this node.", []string{"operation", "code"}, nil),
 	}
-	for field := range bodies(&pb.Request{}) {
+	for _, field := range requestKinds() {
 		request := &pb.Request{}
 		request.ProtoReflect().Mutable(field)
 		m.tallies[reflect.TypeOf(request.Body)] = newTally(string(field.Name()))

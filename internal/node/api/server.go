@@ -1,4 +1,8 @@
-// Package api is a node's face to clients: HTTP and gRPC, translated to pb.Request and back.
+// Package api serves a node's clients, over HTTP and gRPC.
+//
+// Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
+// unary methods, and exchange.go the stream of batches that the Go client uses. From there all take one
+// path, in admit.go: they are authorized, validated, let through the gates, and given to the backend.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
@@ -50,9 +54,7 @@ type Config struct {
 	TLS *tls.Config
 	// Registry gets the server's own metrics, and is served at /metrics.
 	Registry *prometheus.Registry
-	// Console is served at / and under /console/, unless it is nil.
-	Console http.Handler
-	Log     *slog.Logger
+	Log      *slog.Logger
 }
 
 // Server serves one node's clients.

@@ -18,11 +18,13 @@ type parcel struct {
 	size    int // as the answers were counted
 }
 
+const responsesField = 1 // of a ResponseBatch
+
 func newParcel() parcel { return parcel{encoded: parcelBuffers.Get(0)} }
 
 func (p *parcel) add(response *pb.Response, counted int) {
 	size := response.SizeVT()
-	b := protowire.AppendVarint(protowire.AppendTag(*p.encoded, batchItems, protowire.BytesType), uint64(size))
+	b := protowire.AppendVarint(protowire.AppendTag(*p.encoded, responsesField, protowire.BytesType), uint64(size))
 	b = slices.Grow(b, size)[:len(b)+size]
 	_, _ = response.MarshalToSizedBufferVT(b) // It writes backward from the end, and cannot fail.
 	*p.encoded, p.answers, p.size = b, p.answers+1, p.size+counted

@@ -1,4 +1,4 @@
-package api
+package rest
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -108,7 +109,7 @@ func putCredential(in *input) *pb.Request {
 	var body newCredential
 	in.decode(smallBody, &body)
 	in.secret = *cmp.Or(body.Secret, new("hp_"+rand.Text()))
-	in.refuse(require(secretPattern.MatchString(in.secret), "a secret must be 20 to 256 visible ASCII characters"))
+	in.refuse(validate.That(secretPattern.MatchString(in.secret), "a secret must be 20 to 256 visible ASCII characters"))
 	hash := auth.HashOf(in.secret)
 	return &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: &pb.Credential{
 		Name: in.text(credentialParameter), Role: body.Role, Tenant: body.Tenant, SecretHash: hash[:]}}}}

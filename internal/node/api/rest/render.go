@@ -1,6 +1,7 @@
-package api
+package rest
 
 import (
+	"iter"
 	"strconv"
 	"strings"
 	"sync"
@@ -179,4 +180,15 @@ func unquoteETag(etag string) string {
 		return etag[1 : len(etag)-1]
 	}
 	return etag
+}
+
+// each yields the items of one of protoreflect's lists.
+func each[T any](list interface {
+	Len() int
+	Get(int) T
+}) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for i := 0; i < list.Len() && yield(list.Get(i)); i++ {
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package api
+package rest
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -103,7 +104,7 @@ func listTenants(in *input) *pb.Request {
 
 func putRecord(in *input) *pb.Request {
 	document := in.body(limits.RecordBytes)
-	in.refuse(require(len(document) > 0, "the body must be a JSON document; to remove a record, use DELETE"))
+	in.refuse(validate.That(len(document) > 0, "the body must be a JSON document; to remove a record, use DELETE"))
 	return writeRecord(in, document)
 }
 
@@ -111,7 +112,7 @@ func deleteRecord(in *input) *pb.Request { return writeRecord(in, nil) }
 
 func writeRecord(in *input, document []byte) *pb.Request {
 	etag := in.condition(ifMatchParameter)
-	in.refuse(require(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
+	in.refuse(validate.That(!strings.Contains(etag, ","), "If-Match on a write takes one ETag"))
 	return commitOf(in, &pb.Op{Key: in.text(keyParameter), Value: document, IfMatch: unquoteETag(etag), IfAbsent: in.is(ifAbsentParameter, "*")})
 }
 
@@ -143,25 +144,25 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (o *ops) UnmarshalJSON(array []byte) (err error) {
-	*o, err = decodeArray[op](array, limits.CommitOps, errTooManyOps)
+	*o, err = decodeArray[op](array, limits.CommitOps, validate.TooManyOps)
 	return err
 }
 
 func postCommit(in *input) *pb.Request {
-	in.refuse(require(in.http.Header[ifMatchParameter.Name] == nil && in.http.Header[ifAbsentParameter.Name] == nil,
+	in.refuse(validate.That(in.http.Header[ifMatchParameter.Name] == nil && in.http.Header[ifAbsentParameter.Name] == nil,
 		`a commit's conditions go in its operations, as "if_match" or "if_none_match"`))
 	var body commit
 	in.decode(limits.RequestBytes, &body)
 	translated := make([]*pb.Op, len(body.Ops))
 	for i, o := range body.Ops {
 		if (o.Put == nil) == (o.Delete == nil) || (o.Put == nil) != (o.Value == nil) {
-			in.refuse(invalid(`operation %d must be {"put": KEY, "value": DOCUMENT} or {"delete": KEY}`, i))
+			in.refuse(validate.Invalid(`operation %d must be {"put": KEY, "value": DOCUMENT} or {"delete": KEY}`, i))
 			return commitOf(in)
 		}
 		translated[i] = &pb.Op{Key: *cmp.Or(o.Put, o.Delete), Value: o.Value, IfAbsent: o.IfNoneMatch != nil}
-		in.refuse(require(o.IfNoneMatch == nil || *o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
+		in.refuse(validate.That(o.IfNoneMatch == nil || *o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
 		if o.IfMatch != nil {
-			in.refuse(require(*o.IfMatch != "", `"if_match" is empty; give it an ETag or leave it out`))
+			in.refuse(validate.That(*o.IfMatch != "", `"if_match" is empty; give it an ETag or leave it out`))
 			translated[i].IfMatch = unquoteETag(*o.IfMatch)
 		}
 	}

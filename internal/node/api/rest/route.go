@@ -1,4 +1,4 @@
-package api
+package rest
 
 import (
 	"math"
@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -103,7 +104,7 @@ var placePattern = regexp.MustCompile(`^[0-9]{0,19}$`)
 
 func (in *input) place() (place uint64, given bool) {
 	cursor := in.text(placeParameter)
-	in.refuse(require(placePattern.MatchString(cursor), "the cursor is damaged or of another list; send the last page's next exactly as it was given"))
+	in.refuse(validate.That(placePattern.MatchString(cursor), "the cursor is damaged or of another list; send the last page's next exactly as it was given"))
 	place, err := strconv.ParseUint(cursor, 10, 64)
 	return place, err == nil
 }
@@ -130,7 +131,7 @@ func shortList(path, id, summary string, request *pb.Request, response proto.Mes
 			return request.CloneVT()
 		},
 		answer: func(w http.ResponseWriter, in *input, response *pb.Response) {
-			list := bodyOf(response).Get(items).List()
+			list := response.Message().ProtoReflect().Get(items).List()
 			in.window().respond(w, list.Len(), func(b []byte, i int) []byte { return appendMessage(b, list.Get(i).Message()) })
 		},
 	}

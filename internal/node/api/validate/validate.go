@@ -1,4 +1,7 @@
-package api
+// Package validate judges the form of a client's request, the same for HTTP and gRPC.
+//
+// It looks at nothing but the request. What it refuses is `invalid` or `too_large`, and was never applied.
+package validate
 
 import (
 	"cmp"
@@ -13,11 +16,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// validate refuses a request whose form is wrong, and cuts its wait to the longest allowed. What only
+// Request refuses a request whose form is wrong, and cuts its wait to the longest allowed. What only
 // the core can read, such as a token or a cursor, is checked for size alone.
-func validate(request *pb.Request) *pb.Error {
+func Request(request *pb.Request) *pb.Error {
 	if request.Far && !request.MayAskFar() {
-		return invalid("the other region can be asked only for its status, its nodes, or a tenant without a token")
+		return Invalid("the other region can be asked only for its status, its nodes, or a tenant without a token")
 	}
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
@@ -29,7 +32,7 @@ func validate(request *pb.Request) *pb.Error {
 		r := body.List
 		return cmp.Or(validName("tenant", r.Tenant), validPrefix(r.Prefix), validPage(r.Cursor, r.Limit), validWait(r.After, &r.WaitMs))
 	case *pb.Request_CreateTenant:
-		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), validRegion("home", body.CreateTenant.Home))
+		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs))
@@ -37,21 +40,19 @@ func validate(request *pb.Request) *pb.Error {
 		return validID(body.Resolve.Id)
 	case *pb.Request_ReadLog:
 		r := body.ReadLog
-		return cmp.Or(validRegion("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))
+		return cmp.Or(Region("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))
 	case *pb.Request_ListTenants:
 		r := body.ListTenants
-		return cmp.Or(validRegion("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit))
+		return cmp.Or(Region("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit))
 	case *pb.Request_ListStranded:
 		r := body.ListStranded
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit),
-			require(pb.StrandedState_name[int32(r.State)] != "", strandedStates))
+			That(pb.StrandedState_name[int32(r.State)] != "", "state must be open, replayed, discarded or superseded"))
 	case nil:
-		return invalid("the request is empty, or of a kind that this node does not know")
+		return Invalid("the request is empty, or of a kind that this node does not know")
 	}
 	return validOrder(request)
 }
-
-const strandedStates = "state must be open, replayed, discarded or superseded"
 
 // validOrder checks an operator's request.
 func validOrder(request *pb.Request) *pb.Error {
@@ -59,12 +60,12 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Move:
 		return validMove(body.Move)
 	case *pb.Request_Failover:
-		return validRegion("from", body.Failover.From)
+		return Region("from", body.Failover.From)
 	case *pb.Request_Failback:
-		return validRegion("to", body.Failback.To)
+		return Region("to", body.Failback.To)
 	case *pb.Request_Vouch:
-		return cmp.Or(require(body.Vouch.For == "region" || body.Vouch.For == "disks", `"for" must be "region" or "disks"`),
-			require(body.Vouch.AcceptRisk, "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"))
+		return cmp.Or(That(body.Vouch.For == "region" || body.Vouch.For == "disks", `"for" must be "region" or "disks"`),
+			That(body.Vouch.AcceptRisk, "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"))
 	case *pb.Request_GetOperation:
 		return validID(body.GetOperation.Id)
 	case *pb.Request_ChangeNode:
@@ -81,86 +82,78 @@ func validOrder(request *pb.Request) *pb.Error {
 
 func validCommit(r *pb.CommitRequest) *pb.Error {
 	if len(r.Ops) > limits.CommitOps {
-		return errTooManyOps()
+		return TooManyOps()
 	}
 	refusal := cmp.Or(validName("tenant", r.Tenant), validText("the idempotency key", r.IdempotencyKey, limits.IdempotencyKeyBytes),
-		require(len(r.Ops) > 0, "a commit needs at least one operation"))
+		That(len(r.Ops) > 0, "a commit needs at least one operation"))
 	bytes := 0
 	for _, op := range r.Ops {
 		if refusal != nil {
 			return refusal
 		}
 		if bytes += len(op.Value); bytes > limits.CommitBytes {
-			return tooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
+			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
 		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes), validDocument(op))
 	}
 	return refusal
 }
 
-func errTooManyOps() *pb.Error {
-	return tooLarge("a commit may have %d operations; split it", limits.CommitOps)
-}
-
 func validDocument(op *pb.Op) *pb.Error {
 	switch {
 	case len(op.Value) > limits.RecordBytes:
-		return tooLarge("the document of %.256q has %d bytes, and a record may have %d", op.Key, len(op.Value), limits.RecordBytes)
+		return TooLarge("the document of %.256q has %d bytes, and a record may have %d", op.Key, len(op.Value), limits.RecordBytes)
 	case len(op.Value) > 0 && !(json.Valid(op.Value) && utf8.Valid(op.Value)):
-		return invalid("the document of %.256q is not JSON in UTF-8", op.Key)
+		return Invalid("the document of %.256q is not JSON in UTF-8", op.Key)
 	}
 	return nil
 }
 
 func validMove(r *pb.MoveRequest) *pb.Error {
 	if len(r.Tenants) > limits.MoveTenants {
-		return errTooManyTenants()
+		return TooManyTenants()
 	}
 	for _, tenant := range r.Tenants {
 		if refusal := validName("tenant", tenant); refusal != nil {
 			return refusal
 		}
 	}
-	return cmp.Or(validRegion("to", r.To), require(len(r.Tenants) > 0, "name at least one tenant to move"))
-}
-
-func errTooManyTenants() *pb.Error {
-	return tooLarge("a move may have %d tenants; split it", limits.MoveTenants)
+	return cmp.Or(Region("to", r.To), That(len(r.Tenants) > 0, "name at least one tenant to move"))
 }
 
 func validChange(r *pb.ChangeNodeRequest) *pb.Error {
 	_, _, err := net.SplitHostPort(r.Peer)
 	return cmp.Or(validName("node", r.Name), validText("the peer address", r.Peer, limits.NameLength),
-		require(r.Change == "add" || r.Change == "drain" || r.Change == "remove", "the change must be add, drain or remove"),
-		require(r.Peer == "" || err == nil, "the peer address must be host:port"))
+		That(r.Change == "add" || r.Change == "drain" || r.Change == "remove", "the change must be add, drain or remove"),
+		That(r.Peer == "" || err == nil, "the peer address must be host:port"))
 }
 
 func validCredential(c *pb.Credential) *pb.Error {
 	if c == nil {
-		return invalid("the credential is missing")
+		return Invalid("the credential is missing")
 	}
 	return cmp.Or(validCredentialName(c.Name),
-		require(c.Role == auth.Admin || c.Role == auth.Application || c.Role == auth.Tenant, "the role must be admin, application or tenant"),
-		require((c.Role == auth.Tenant) == (c.Tenant != ""), `the role "tenant" needs a tenant, and no other role takes one`),
+		That(c.Role == auth.Admin || c.Role == auth.Application || c.Role == auth.Tenant, "the role must be admin, application or tenant"),
+		That((c.Role == auth.Tenant) == (c.Tenant != ""), `the role "tenant" needs a tenant, and no other role takes one`),
 		validName("tenant", cmp.Or(c.Tenant, "none")),
-		require(len(c.SecretHash) == sha256.Size, "secret_hash must be the SHA-256 of the token"),
-		require(!c.Revoked, "a new credential cannot be revoked"))
+		That(len(c.SecretHash) == sha256.Size, "secret_hash must be the SHA-256 of the token"),
+		That(!c.Revoked, "a new credential cannot be revoked"))
 }
 
 func validCredentialName(name string) *pb.Error {
 	return cmp.Or(validName("credential", name),
-		require(name != auth.Bootstrap, "the bootstrap token is set in each node's configuration; change it there"))
+		That(name != auth.Bootstrap, "the bootstrap token is set in each node's configuration; change it there"))
 }
 
 func validName(what, name string) *pb.Error {
 	if name == "" || name == "." || name == ".." || !nameLike(name) {
-		return invalid(`a %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)
+		return Invalid(`a %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)
 	}
 	return nil
 }
 
 func validPrefix(prefix string) *pb.Error {
-	return require(nameLike(prefix), "a prefix must be the start of a key, of A-Za-z0-9._:-")
+	return That(nameLike(prefix), "a prefix must be the start of a key, of A-Za-z0-9._:-")
 }
 
 func nameLike(s string) bool {
@@ -169,21 +162,20 @@ func nameLike(s string) bool {
 	})
 }
 
-func validRegion(what string, region pb.Region) *pb.Error {
+// Region refuses anything but East or West. What names the field.
+func Region(what string, region pb.Region) *pb.Error {
 	if !region.Valid() {
-		return invalid("%q must be east or west", what)
+		return Invalid("%q must be east or west", what)
 	}
 	return nil
 }
 
 func validPage(cursor string, limit uint32) *pb.Error {
 	if limit > limits.PageItems {
-		return errLimit()
+		return BadLimit()
 	}
 	return validText("a cursor", cursor, limits.OpaqueBytes)
 }
-
-func errLimit() *pb.Error { return invalid("limit must be from 1 to %d", limits.PageItems) }
 
 func validWait(token string, waitMs *uint32) *pb.Error {
 	*waitMs = min(*waitMs, uint32(limits.LongestWait.Milliseconds()))
@@ -191,27 +183,12 @@ func validWait(token string, waitMs *uint32) *pb.Error {
 }
 
 func validID(id string) *pb.Error {
-	return cmp.Or(require(id != "", "the id is missing"), validText("an id", id, limits.OpaqueBytes))
+	return cmp.Or(That(id != "", "the id is missing"), validText("an id", id, limits.OpaqueBytes))
 }
 
 func validText(what, text string, most int) *pb.Error {
 	if len(text) > most || !utf8.ValidString(text) {
-		return invalid("%s must be UTF-8 of at most %d bytes", what, most)
+		return Invalid("%s must be UTF-8 of at most %d bytes", what, most)
 	}
 	return nil
-}
-
-func require(holds bool, otherwise string) *pb.Error {
-	if holds {
-		return nil
-	}
-	return invalid("%s", otherwise)
-}
-
-func invalid(format string, args ...any) *pb.Error {
-	return pb.Errorf(pb.Code_CODE_INVALID, format, args...)
-}
-
-func tooLarge(format string, args ...any) *pb.Error {
-	return pb.Errorf(pb.Code_CODE_TOO_LARGE, format, args...)
 }

@@ -1,12 +1,12 @@
-package api
+package rest
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -65,7 +65,7 @@ func (tenantNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema
 }
 
 func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
-	*t, err = decodeArray[string](array, limits.MoveTenants, errTooManyTenants)
+	*t, err = decodeArray[string](array, limits.MoveTenants, validate.TooManyTenants)
 	return err
 }
 
@@ -80,7 +80,7 @@ type flag bool
 
 func (f *flag) UnmarshalJSON(value []byte) error {
 	if *f = string(value) == "true"; !*f && string(value) != "false" {
-		return invalid("expected true or false, not %.50s", value)
+		return validate.Invalid("expected true or false, not %.50s", value)
 	}
 	return nil
 }
@@ -103,7 +103,7 @@ func answerFailover(w http.ResponseWriter, _ *input, response *pb.Response) {
 	if response.GetFailoverPlan() != nil {
 		status = http.StatusOK
 	}
-	respondJSON(w, status, appendMessage(nil, bodyOf(response)))
+	respondJSON(w, status, JSON(response.Message()))
 }
 
 type failback struct {
@@ -133,9 +133,11 @@ func getOperation(in *input) *pb.Request {
 
 func listStranded(in *input) *pb.Request {
 	request := &pb.ListStrandedRequest{Tenant: in.text(tenantFilterParameter), Cursor: in.text(cursorParameter), Limit: in.limit()}
-	if state := in.text(stateParameter); state != "" {
-		request.State = pb.StrandedState(pb.StrandedState_value["STRANDED_STATE_"+strings.ToUpper(state)])
-		in.refuse(require(request.State != 0 && state == strings.ToLower(state), strandedStates))
+	if name := in.text(stateParameter); name != "" {
+		var err error
+		if request.State, err = pb.ParseStrandedState(name); err != nil {
+			in.refuse(validate.Invalid("%v", err))
+		}
 	}
 	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}}
 }

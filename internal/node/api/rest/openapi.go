@@ -1,4 +1,4 @@
-package api
+package rest
 
 import (
 	"encoding/json"
@@ -60,8 +60,8 @@ func describeRefusals(schemas huma.Registry) map[string]*huma.Response {
 	schema := schemas.Schema(reflect.TypeFor[problem](), true, "")
 	code := schemas.SchemaFromRef(schema.Ref).Properties["code"]
 	names := map[int][]string{}
-	for _, c := range slices.Sorted(maps.Keys(meanings)) {
-		names[meanings[c].http] = append(names[meanings[c].http], c.Name())
+	for _, c := range slices.Sorted(maps.Keys(statuses)) {
+		names[statuses[c]] = append(names[statuses[c]], c.Name())
 		code.Enum = append(code.Enum, c.Name())
 	}
 	refusals := map[string]*huma.Response{}

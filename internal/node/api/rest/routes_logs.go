@@ -1,9 +1,8 @@
-package api
+package rest
 
 import (
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -48,15 +47,14 @@ func answerLogs(w http.ResponseWriter, in *input, response *pb.Response) {
 }
 
 func readLog(in *input) *pb.Request {
-	name := in.text(logParameter)
-	region, number, _ := strings.Cut(name, ".")
-	origin, _ := pb.ParseRegion(region)
-	shard, _ := strconv.ParseUint(number, 10, 32)
-	if !origin.Valid() || pb.LogName(origin, uint32(shard)) != name {
+	origin, shard, ok := pb.ParseLogName(in.text(logParameter))
+	if !ok {
 		in.refuse(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such log; /v1/logs lists them"))
 	}
-	request := &pb.ReadLogRequest{Origin: origin, Shard: uint32(shard), After: in.number(offsetParameter, 63), Limit: in.limit(), WaitMs: in.waitMs()}
-	request.Mark = in.text(markParameter)
+	request := &pb.ReadLogRequest{
+		Origin: origin, Shard: shard,
+		After: in.number(offsetParameter, 63), Limit: in.limit(), WaitMs: in.waitMs(), Mark: in.text(markParameter),
+	}
 	if place, given := in.place(); given {
 		request.After = &place
 	}

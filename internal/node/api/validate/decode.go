@@ -1,11 +1,7 @@
-package api
+package validate
 
 import (
-	"iter"
-
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -21,27 +17,27 @@ var (
 	moveField     = requestFields.ByName("move").Number()
 )
 
-// The only repeated field of a RequestBatch or a ResponseBatch, and that of a CommitRequest or a MoveRequest.
+// The only repeated field of a RequestBatch, and that of a CommitRequest or a MoveRequest.
 const (
 	batchItems protowire.Number = 1
 	bodyItems  protowire.Number = 2
 )
 
-// splitBatch appends the encoded requests of a RequestBatch to a slice.
-func splitBatch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
+// Batch appends the encoded requests of a RequestBatch to a slice.
+func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
 	whole := scan(batch, func(number protowire.Number, value []byte, _ uint64) {
 		if number == batchItems && len(requests) <= limits.BatchRequests {
 			requests = append(requests, value)
 		}
 	})
 	if len(requests) > limits.BatchRequests {
-		return nil, tooLarge("a batch may have %d requests", limits.BatchRequests)
+		return nil, TooLarge("a batch may have %d requests", limits.BatchRequests)
 	}
-	return requests, require(whole, "the batch is not protobuf")
+	return requests, That(whole, "the batch is not protobuf")
 }
 
-// decodeRequest returns a request, which has nothing but its id if it is refused.
-func decodeRequest(encoded []byte) (*pb.Request, *pb.Error) {
+// Decode returns a request, which has nothing but its id if it is refused.
+func Decode(encoded []byte) (*pb.Request, *pb.Error) {
 	request := &pb.Request{}
 	ops, tenants, sound := 0, 0, true
 	whole := scan(encoded, func(number protowire.Number, body []byte, integer uint64) {
@@ -57,13 +53,13 @@ func decodeRequest(encoded []byte) (*pb.Request, *pb.Error) {
 	id := request.Id
 	switch {
 	case len(encoded) > limits.RequestBytes:
-		return request, tooLarge("a request may take %d bytes; split it", limits.RequestBytes)
+		return request, TooLarge("a request may take %d bytes; split it", limits.RequestBytes)
 	case ops > limits.CommitOps:
-		return request, errTooManyOps()
+		return request, TooManyOps()
 	case tenants > limits.MoveTenants:
-		return request, errTooManyTenants()
+		return request, TooManyTenants()
 	case !whole || !sound || request.UnmarshalVT(encoded) != nil:
-		return &pb.Request{Id: id}, invalid("the request is not protobuf")
+		return &pb.Request{Id: id}, Invalid("the request is not protobuf")
 	}
 	return request, nil
 }
@@ -104,28 +100,4 @@ func scan(message []byte, visit func(number protowire.Number, bytes []byte, inte
 		message = message[n:]
 	}
 	return true
-}
-
-// bodies yields the kinds of body that a Request or a Response can have.
-func bodies(envelope proto.Message) iter.Seq[protoreflect.FieldDescriptor] {
-	return each(envelope.ProtoReflect().Descriptor().Oneofs().ByName("body").Fields())
-}
-
-// bodyOf returns the message inside a response.
-func bodyOf(response *pb.Response) protoreflect.Message {
-	envelope := response.ProtoReflect()
-	return envelope.Get(envelope.WhichOneof(responseBody)).Message()
-}
-
-var responseBody = (&pb.Response{}).ProtoReflect().Descriptor().Oneofs().ByName("body")
-
-// each yields the items of one of protoreflect's lists.
-func each[T any](list interface {
-	Len() int
-	Get(int) T
-}) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for i := 0; i < list.Len() && yield(list.Get(i)); i++ {
-		}
-	}
 }

@@ -1,0 +1,100 @@
+package rest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// smallBody is read without asking for room.
+const smallBody = 64 << 10
+
+// body reads the request's body, whatever its Content-Type: curl's default is that of a form.
+func (in *input) body(most int) []byte {
+	r := in.http
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		in.refuse(validate.Invalid("send the body uncompressed"))
+	}
+	tooLong := func() { in.refuse(validate.TooLarge("the body may take %d bytes", most)) }
+	size := most
+	if r.ContentLength > int64(most) {
+		tooLong()
+		in.discard()
+	} else if r.ContentLength >= 0 {
+		size = int(r.ContentLength)
+	}
+	if in.refusal != nil {
+		return nil
+	}
+	if size > smallBody {
+		done, refusal := in.node.Upload(cmp.Or(in.caller.Tenant, r.PathValue("tenant")), size)
+		if refusal != nil {
+			in.refuse(refusal)
+			return nil
+		}
+		defer done()
+	}
+	body := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
+	if _, err := body.ReadFrom(io.LimitReader(r.Body, int64(most)+1)); err != nil {
+		in.refuse(validate.Invalid("the body did not arrive whole within %v", limits.TransferTime))
+	} else if body.Len() > most {
+		tooLong()
+		in.discard()
+	}
+	return body.Bytes()
+}
+
+// discard reads past a body that is somewhat too long. Many clients look for an answer only after
+// sending it all, and would see a broken connection in place of the refusal.
+func (in *input) discard() {
+	if in.http.Header.Get("Expect") == "" && in.http.ContentLength <= 4*limits.RequestBytes {
+		_, _ = io.CopyN(io.Discard, in.http.Body, 4*limits.RequestBytes)
+	}
+}
+
+// decode reads a JSON object. An absent body is an empty object. An unknown field is refused, since
+// a misspelt "dry_run" must not start a failover.
+func (in *input) decode(most int, into any) {
+	body := bytes.TrimSpace(in.body(most))
+	if in.refusal != nil || len(body) == 0 {
+		return
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if refusal, ours := errors.AsType[*pb.Error](err); ours {
+		in.refuse(refusal)
+	} else if mistyped, is := errors.AsType[*json.UnmarshalTypeError](err); is && mistyped.Field != "" {
+		in.refuse(validate.Invalid("%q cannot be a JSON %s; see /openapi.json", mistyped.Field, mistyped.Value))
+	} else if body[0] != '{' || err == nil && decoder.InputOffset() != int64(len(body)) {
+		in.refuse(validate.Invalid("the body must be one JSON object"))
+	} else if err != nil {
+		in.refuse(validate.Invalid("the body is not as /openapi.json has it: %.200s", strings.TrimPrefix(err.Error(), "json: ")))
+	}
+}
+
+// decodeArray decodes a JSON array, giving up at the first item too many.
+func decodeArray[T any](array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(array))
+	decoder.DisallowUnknownFields()
+	if start, _ := decoder.Token(); start != json.Delim('[') {
+		return nil, errors.New("expected an array")
+	}
+	for decoder.More() {
+		if len(items) == most {
+			return nil, tooMany()
+		}
+		items = append(items, *new(T))
+		if err := decoder.Decode(&items[len(items)-1]); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}

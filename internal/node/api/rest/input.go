@@ -1,0 +1,135 @@
+package rest
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// input reads the parts of an HTTP request. It keeps the first thing that is wrong with them, so
+// that a route reads as a plain translation.
+type input struct {
+	node    Node
+	http    *http.Request
+	caller  *pb.Credential
+	query   url.Values
+	refusal *pb.Error
+	secret  string // of the credential that the request makes
+}
+
+func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }
+
+// lookup returns a parameter, and whether it was given.
+func (in *input) lookup(p *parameter) (string, bool) {
+	var values []string
+	switch p.In {
+	case "path":
+		return in.http.PathValue(p.Name), true
+	case "header":
+		values = in.http.Header[p.Name]
+	case "query":
+		if in.query == nil && in.http.URL.RawQuery != "" {
+			var err error
+			if in.query, err = url.ParseQuery(in.http.URL.RawQuery); err != nil {
+				in.refuse(validate.Invalid("the query cannot be read: %v", err))
+			}
+		}
+		values = in.query[p.Name]
+	}
+	if len(values) == 0 {
+		return "", false
+	}
+	if len(values) > 1 {
+		in.refuse(validate.Invalid("give %s only once", p.Name))
+	}
+	return values[0], true
+}
+
+func (in *input) text(p *parameter) string {
+	value, _ := in.lookup(p)
+	return value
+}
+
+// condition is text that may be absent but not empty. To take an empty If-Match or Idempotency-Key
+// for none would quietly drop a guard that the caller meant to have.
+func (in *input) condition(p *parameter) string {
+	value, given := in.lookup(p)
+	if given && value == "" {
+		in.refuse(validate.Invalid("%s is empty; give it a value or leave it out", p.Name))
+	}
+	return value
+}
+
+// is reports whether a parameter that has only one value was given.
+func (in *input) is(p *parameter, only string) bool {
+	value, given := in.lookup(p)
+	if given && value != only {
+		in.refuse(validate.Invalid("%s can only be %q here", p.Name, only))
+	}
+	return given
+}
+
+func (in *input) boolean(p *parameter) bool {
+	value, given := in.lookup(p)
+	in.refuse(validate.That(!given || value == "true" || value == "false", p.Name+" must be true or false"))
+	return value == "true"
+}
+
+// number returns nil if the parameter is absent.
+func (in *input) number(p *parameter, bits int) *uint64 {
+	value, given := in.lookup(p)
+	if !given {
+		return nil
+	}
+	n, err := strconv.ParseUint(value, 10, bits)
+	if err != nil {
+		in.refuse(validate.Invalid("%s must be a whole number of at most %d bits", p.Name, bits))
+	}
+	return &n
+}
+
+func (in *input) limit() uint32 {
+	limit := in.number(limitParameter, 32)
+	if limit == nil {
+		return limits.DefaultPageItems
+	}
+	if *limit < 1 || *limit > limits.PageItems {
+		in.refuse(validate.BadLimit())
+	}
+	return uint32(*limit)
+}
+
+var waitPattern = regexp.MustCompile(`^[0-9]{1,6}(\.[0-9]{1,9})?(ms|s|m)?$`)
+
+// waitMs is zero only if no wait was given, which leaves it to the default.
+func (in *input) waitMs() uint32 {
+	value, given := in.lookup(waitParameter)
+	if !given {
+		return 0
+	}
+	match := waitPattern.FindStringSubmatch(value)
+	if match == nil {
+		in.refuse(validate.Invalid("wait must be a time such as 5s or 250ms"))
+		return 0
+	}
+	if match[2] == "" {
+		value += "s"
+	}
+	wait, _ := time.ParseDuration(value) // The pattern admits nothing that fails.
+	return uint32(max(min(wait, limits.LongestWait).Milliseconds(), 1))
+}
+
+func (in *input) region(what, name string) pb.Region {
+	region, err := pb.ParseRegion(name)
+	if err != nil {
+		in.refuse(validate.Region(what, 0))
+	}
+	return region
+}

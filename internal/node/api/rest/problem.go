@@ -1,0 +1,72 @@
+package rest
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var statuses = map[pb.Code]int{
+	pb.Code_CODE_INVALID:              http.StatusBadRequest,
+	pb.Code_CODE_UNAUTHENTICATED:      http.StatusUnauthorized,
+	pb.Code_CODE_FORBIDDEN:            http.StatusForbidden,
+	pb.Code_CODE_TENANT_NOT_FOUND:     http.StatusNotFound,
+	pb.Code_CODE_NOT_FOUND:            http.StatusNotFound,
+	pb.Code_CODE_STALE_EPOCH:          http.StatusConflict,
+	pb.Code_CODE_IDEMPOTENCY_MISMATCH: http.StatusConflict,
+	pb.Code_CODE_CONFLICT:             http.StatusConflict,
+	pb.Code_CODE_STRANDED:             http.StatusGone,
+	pb.Code_CODE_LOST:                 http.StatusGone,
+	pb.Code_CODE_TRIMMED:              http.StatusGone,
+	pb.Code_CODE_PRECONDITION_FAILED:  http.StatusPreconditionFailed,
+	pb.Code_CODE_TOO_LARGE:            http.StatusRequestEntityTooLarge,
+	pb.Code_CODE_OVERLOADED:           http.StatusTooManyRequests,
+	pb.Code_CODE_OWNER_UNREACHABLE:    http.StatusServiceUnavailable,
+	pb.Code_CODE_FENCED:               http.StatusServiceUnavailable,
+	pb.Code_CODE_NOT_CAUGHT_UP:        http.StatusServiceUnavailable,
+	pb.Code_CODE_UNAVAILABLE:          http.StatusServiceUnavailable,
+	pb.Code_CODE_DISK_FULL:            http.StatusInsufficientStorage,
+}
+
+const problemType = "application/problem+json"
+
+// problem is an error as RFC 9457 has it.
+type problem struct {
+	Title   string `json:"title"`
+	Status  int    `json:"status"`
+	Code    string `json:"code" doc:"Why the request was refused."`
+	Detail  string `json:"detail" doc:"What happened, and what to do next."`
+	Outcome string `json:"outcome,omitempty" enum:"not_applied,unknown" doc:"Of a write. not_applied: this attempt never will be. unknown: it may be; retry with the same Idempotency-Key."`
+	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record."`
+	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
+	refuseWith(w, r, cmp.Or(statuses[refusal.Code], http.StatusInternalServerError), refusal)
+}
+
+func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.Error) {
+	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
+		Epoch: refusal.Epoch, Owner: refusal.Owner.Name()}
+	switch {
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+	case refusal.OutcomeUnknown:
+		p.Outcome = "unknown"
+	default:
+		p.Outcome = "not_applied"
+	}
+	switch refusal.Code {
+	case pb.Code_CODE_OVERLOADED:
+		w.Header().Set("Retry-After", "1")
+	case pb.Code_CODE_UNAUTHENTICATED:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		w.Header().Set("Connection", "close") // A stranger keeps none of the node's connections.
+	}
+	if refusal.Token != "" {
+		w.Header().Set(tokenHeader, refusal.Token)
+	}
+	body, _ := json.Marshal(p) // Strings and integers always encode.
+	respond(w, status, problemType, append(body, '\n'))
+}

@@ -1,0 +1,87 @@
+package rest
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/danielgtaylor/huma/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// awkward would be changed by any re-encoding.
+const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
+
+// populate sets every field of a message.
+func populate(message protoreflect.Message) {
+	for field := range each(message.Descriptor().Fields()) {
+		value := message.NewField(field)
+		if field.IsList() {
+			value = value.List().NewElement()
+		}
+		switch field.Kind() {
+		case protoreflect.MessageKind:
+			populate(value.Message())
+		case protoreflect.StringKind:
+			value = protoreflect.ValueOf("text")
+		case protoreflect.BytesKind:
+			value = protoreflect.ValueOf([]byte(awkward))
+		case protoreflect.EnumKind:
+			value = protoreflect.ValueOfEnum(1)
+		case protoreflect.Uint64Kind:
+			value = protoreflect.ValueOf(uint64(7))
+		}
+		if field.IsList() {
+			message.Mutable(field).List().Append(value)
+		} else {
+			message.Set(field, value)
+		}
+	}
+}
+
+func TestEveryMessageRendersAsItsSchemaSays(t *testing.T) {
+	for field := range each((&pb.Response{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()) {
+		schemas := huma.NewMapRegistry(schemaPrefix, huma.DefaultSchemaNamer)
+		schema := messageSchema(schemas, field.Message())
+		for _, s := range schemas.Map() {
+			s.AdditionalProperties = false
+			s.PrecomputeMessages()
+		}
+		message := (&pb.Response{}).ProtoReflect().Mutable(field).Message()
+		populate(message)
+		text := appendMessage(nil, message)
+		var parsed any
+		if err := json.Unmarshal(text, &parsed); err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		var result huma.ValidateResult
+		if huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, parsed, &result); len(result.Errors) > 0 {
+			t.Errorf("%s: %v", text, result.Errors)
+		}
+	}
+}
+
+func TestLedgerItemKeepsDocumentsAndShowsAbsenceAsNull(t *testing.T) {
+	op := &pb.StrandedOp{Key: "k", Value: []byte(awkward)}
+	if got, want := string(appendMessage(nil, op.ProtoReflect())), `{"key":"k","before":null,"value":`+awkward+`,"current":null}`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func FuzzString(f *testing.F) {
+	f.Add("\"\\\x00\n\xff é")
+	f.Fuzz(func(t *testing.T, s string) {
+		var back string
+		if text := appendString(nil, s); json.Unmarshal(text, &back) != nil || back != strings.ToValidUTF8(s, "\uFFFD") {
+			t.Errorf("%q became %s", s, text)
+		}
+	})
+}
+
+func TestEveryCodeHasAStatus(t *testing.T) {
+	if len(statuses) != len(pb.Code_name)-1 {
+		t.Error("some code has no status")
+	}
+}

@@ -1,0 +1,173 @@
+// Package rest is the HTTP interface of docs/api.md. It turns each HTTP request into a pb.Request, and
+// the pb.Response into JSON.
+//
+// A route is described once, in a file routes_*.go, and is both served and documented from that.
+// Documents pass through byte for byte: see render.go.
+package rest
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const jsonType = "application/json"
+
+// Node is the server behind the routes. It is safe from any goroutine.
+type Node interface {
+	// Identify returns the credential in an Authorization header.
+	Identify(authorization string) (*pb.Credential, *pb.Error)
+	// Upload makes room for a large body of a tenant's, until done is called.
+	Upload(tenant string, bytes int) (done func(), _ *pb.Error)
+	// Call serves a request, and calls deliver once before it returns.
+	Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
+	// CountRefusal is told of a request that was too malformed to be given to Call.
+	CountRefusal(request *pb.Request, refusal *pb.Error)
+	// Ready is what /readyz says.
+	Ready() bool
+}
+
+type server struct{ node Node }
+
+// Handler serves every path of a node. It passes /metrics and the console's files to those handlers.
+func Handler(node Node, metrics, console http.Handler) http.Handler {
+	s, mux := server{node}, http.NewServeMux()
+	methods := map[string][]string{}
+	handle := func(method, path string, handler http.Handler) {
+		mux.Handle(method+" "+path, handler)
+		methods[path] = append(methods[path], method)
+	}
+	routes := slices.Concat(dataRoutes(), logRoutes(), ownershipRoutes(), adminRoutes())
+	for _, route := range routes {
+		handle(route.method, route.path, s.serve(route))
+	}
+	handle("GET", "/openapi.json", fixed(openAPI(routes)))
+	handle("GET", "/healthz", probe(func() bool { return true }))
+	handle("GET", "/readyz", probe(node.Ready))
+	handle("GET", "/metrics", metrics)
+	handle("GET", "/{$}", console)
+	handle("GET", "/console/", console)
+	for path, allowed := range methods {
+		mux.Handle(path, wrongMethod(allowed))
+	}
+	mux.Handle("GET /debug/pprof/", s.forAdmins(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", s.forAdmins(pprof.Trace))
+	mux.HandleFunc("/", s.unknownPath)
+	return unredirected(mux)
+}
+
+// unredirected refuses a path that ServeMux would tidy and redirect: a write to the key ".." must not
+// become a write to something else.
+func unredirected(mux *http.ServeMux) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if p := r.URL.EscapedPath(); strings.HasPrefix(p, "/v1/") && path.Clean(p) != p {
+			refuse(w, r, validate.Invalid(`a name in the path is empty, "." or ".."`))
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}
+}
+
+func wrongMethod(allowed []string) http.HandlerFunc {
+	allow := strings.Join(allowed, ", ")
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Allow", allow)
+		refuseWith(w, r, http.StatusMethodNotAllowed, validate.Invalid("this path takes %s", allow))
+	}
+}
+
+func (s server) unknownPath(w http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.Path, "/v1/") && s.authenticate(w, r) == nil {
+		return
+	}
+	refuse(w, r, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no such path; /openapi.json lists them"))
+}
+
+func fixed(document []byte) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { respond(w, http.StatusOK, jsonType, document) }
+}
+
+func probe(good func() bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !good() {
+			refuse(w, r, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is catching up or stopping; use another"))
+			return
+		}
+		respond(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+	}
+}
+
+func (s server) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch caller := s.authenticate(w, r); {
+		case caller == nil:
+		case caller.Role != auth.Admin:
+			refuse(w, r, pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token"))
+		default:
+			handler(w, r)
+		}
+	}
+}
+
+// authenticate returns the caller's credential, or answers and returns nil.
+func (s server) authenticate(w http.ResponseWriter, r *http.Request) *pb.Credential {
+	caller, refusal := s.node.Identify(r.Header.Get("Authorization"))
+	if refusal != nil {
+		refuse(w, r, refusal)
+	}
+	return caller
+}
+
+// serve translates a route's HTTP request, has it served, and translates the response.
+func (s server) serve(route *route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		caller := s.authenticate(w, r)
+		if caller == nil {
+			return
+		}
+		in := &input{node: s.node, http: r, caller: caller}
+		request := route.request(in)
+		if in.refusal != nil {
+			s.node.CountRefusal(request, in.refusal)
+			refuse(w, r, in.refusal)
+			return
+		}
+		s.node.Call(r.Context(), caller, request, func(response *pb.Response) {
+			if response.Unconfirmed {
+				w.Header().Set(unconfirmedHeader, "true")
+			}
+			if refusal := response.GetError(); refusal != nil {
+				refuse(w, r, refusal)
+			} else if route.answer != nil {
+				route.answer(w, in, response)
+			} else {
+				respondJSON(w, route.status(), JSON(response.Message()))
+			}
+		})
+	}
+}
+
+func respondJSON(w http.ResponseWriter, status int, body []byte) {
+	respond(w, status, jsonType, append(body, '\n'))
+}
+
+func respond(w http.ResponseWriter, status int, contentType string, body []byte) {
+	// The time to take an answer starts when there is one. Neither call fails but for a client that has left.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(limits.TransferTime))
+	header := w.Header()
+	header["Content-Type"] = []string{contentType}
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
