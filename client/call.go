@@ -89,7 +89,8 @@ func (c *Client) start(spec Call) *call {
 		k.region = c.region(name.Other())
 	}
 	var err error
-	switch k.encoded, err = request.MarshalVT(); {
+	k.encoded, err = request.MarshalVT()
+	switch {
 	case err != nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the request cannot be encoded: %v", err))
 	case len(k.encoded) > limits.RequestBytes:

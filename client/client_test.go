@@ -175,7 +175,8 @@ func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 		for _, r := range seen(east...) {
 			tokens = append(tokens, r.GetGet().After)
 		}
-		if slices.Sort(tokens); !errors.Is(err, want) || !slices.Equal(tokens, wantTokens) {
+		slices.Sort(tokens)
+		if !errors.Is(err, want) || !slices.Equal(tokens, wantTokens) {
 			t.Errorf("got %v after %q, want %v after %q", err, tokens, want, wantTokens)
 		}
 	}

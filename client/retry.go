@@ -80,7 +80,8 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 		if k.misses == 0 {
 			pause = shortestPause // its age says only how long one node kept it, and there are others
 		}
-		if k.misses++; k.misses%attemptsPerRegion != 0 {
+		k.misses++
+		if k.misses%attemptsPerRegion != 0 {
 			other = nil
 		}
 	case pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE:

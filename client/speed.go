@@ -54,7 +54,8 @@ func quickest(candidates, copies []*node, avoid *node) (chosen *node) {
 		n := candidates[(first+i)%len(candidates)]
 		boarding := n.boarding.Load()
 		if (chosen == nil || boarding) && n != avoid && n.health() == answering && n.keepsUpWith(copies) {
-			if chosen = n; boarding {
+			chosen = n
+			if boarding {
 				break
 			}
 		}

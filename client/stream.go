@@ -169,7 +169,8 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 		return nil, 0
 	}
 	now := clock()
-	if wait = n.due - now; wait > 0 && len(n.queue) < batchRequests {
+	wait = n.due - now
+	if wait > 0 && len(n.queue) < batchRequests {
 		return nil, wait
 	}
 	count, size := 0, 0

@@ -28,7 +28,8 @@ For "-", the names are read from standard input.`,
 	return remote(command, func(s *session, names []string) error {
 		if slices.Equal(names, []string{"-"}) {
 			text, err := io.ReadAll(s.in)
-			if names = strings.Fields(string(text)); err != nil || len(names) == 0 {
+			names = strings.Fields(string(text))
+			if err != nil || len(names) == 0 {
 				return errors.Join(err, errors.New("standard input names no tenant"))
 			}
 		}

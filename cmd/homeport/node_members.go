@@ -152,7 +152,8 @@ func awaitEmpty(s *session, c *client.Client, names []string, outcome string) er
 			if n.State == "up" {
 				return fmt.Errorf("%s was added again meanwhile", n.Name)
 			}
-			if left += n.Copies; n.Directory {
+			left += n.Copies
+			if n.Directory {
 				left++
 			}
 		}

@@ -36,7 +36,8 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		for _, region := range []pb.Region{pb.East, pb.West} {
 			regions = append(regions, regionStatus{region: region, value: &status{Region: region, State: "serving", Witness: "up", Link: &pb.Link{Up: true}}})
 		}
-		if c.change(regions[0].value, regions[1].value); regions[0].value.State == "" {
+		c.change(regions[0].value, regions[1].value)
+		if regions[0].value.State == "" {
 			regions[0].value, regions[0].err = nil, errors.New("connection refused")
 		}
 		if want := "What to do: docs/runbooks/" + c.runbook + ".md"; regions.next() != want || regions.well() != c.well {

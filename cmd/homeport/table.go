@@ -25,7 +25,8 @@ func (t *terminal) table(heading ...string) *table {
 }
 
 func (t *table) row(value any, cells ...any) {
-	if t.rows++; t.json {
+	t.rows++
+	if t.json {
 		t.result(value, "")
 		return
 	}
@@ -41,7 +42,8 @@ func (t *table) row(value any, cells ...any) {
 			texts[i] = cmp.Or(fmt.Sprint(cell), "-")
 		}
 	}
-	if fmt.Fprintln(t.columns, strings.Join(texts, "\t")); t.rows%rowsAligned == 0 {
+	fmt.Fprintln(t.columns, strings.Join(texts, "\t"))
+	if t.rows%rowsAligned == 0 {
 		_ = t.columns.Flush()
 	}
 }

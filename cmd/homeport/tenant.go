@@ -93,7 +93,8 @@ func tenantShowCommand() *cobra.Command {
 		if err := failures(answers); err != nil {
 			s.note("%v", err)
 		}
-		if s.say(""); s.json {
+		s.say("")
+		if s.json {
 			return nil
 		}
 		table = s.table("EPOCH", "OWNER", "AFTER SEQ", "SINCE", "CAUSE")

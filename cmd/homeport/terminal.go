@@ -36,7 +36,8 @@ func (t *terminal) say(format string, args ...any) {
 
 // result prints a value as JSON, or says it in words.
 func (t *terminal) result(value any, format string, args ...any) {
-	if t.say(format, args...); t.json {
+	t.say(format, args...)
+	if t.json {
 		fmt.Fprintf(t.out, "%s\n", oneLine(encode(value)))
 	}
 }

@@ -94,7 +94,8 @@ func (p *pipeline) exchange(batch []statement) (done int, err error) {
 	for done < len(batch) {
 		switch result, err := pipe.GetResults(); result := result.(type) {
 		case *pgconn.ResultReader:
-			if uncommitted = append(uncommitted, result.Read()); uncommitted[len(uncommitted)-1].Err != nil {
+			uncommitted = append(uncommitted, result.Read())
+			if uncommitted[len(uncommitted)-1].Err != nil {
 				return done, uncommitted[len(uncommitted)-1].Err
 			}
 		case *pgconn.PipelineSync:

@@ -31,7 +31,8 @@ func (r *run) audit(ctx context.Context) error {
 	// A status may be older than the last write, so rest must last for a few.
 	calm := 0
 	if err := r.await(ctx, "for both regions to serve and catch up", func() bool {
-		if calm++; !r.atRest(pb.East) || !r.atRest(pb.West) {
+		calm++
+		if !r.atRest(pb.East) || !r.atRest(pb.West) {
 			calm = 0
 		}
 		return calm > 3

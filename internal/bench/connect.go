@@ -20,7 +20,8 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
-	if c.ExternalFaults = externalFaults; !externalFaults {
+	c.ExternalFaults = externalFaults
+	if !externalFaults {
 		if c.Inflict, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {
 			return nil, err
 		}

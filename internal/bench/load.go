@@ -166,7 +166,8 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 // adopt starts the tenant's order from the page with its newest key.
 func (r *run) adopt(t *tenant, page *pb.ListResponse, used bool) error {
 	records := uint32(r.Workload.RecordsPerTenant)
-	if t.next = records; used {
+	t.next = records
+	if used {
 		t.next = 0
 		if len(page.Items) > 0 {
 			newest, ok := oracle.ParseKey(page.Items[0].Key)

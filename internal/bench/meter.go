@@ -123,7 +123,8 @@ func (s *scraper) scrape(ctx context.Context, url string) map[string]float64 {
 func ownUsage() (cpu time.Duration, memoryBytes uint64) {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on bad arguments
-	if memoryBytes = uint64(usage.Maxrss); runtime.GOOS != "darwin" {
+	memoryBytes = uint64(usage.Maxrss)
+	if runtime.GOOS != "darwin" {
 		memoryBytes <<= 10
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), memoryBytes

@@ -42,7 +42,8 @@ func (r *run) order(ctx context.Context, e workload.Event, index int) {
 			break
 		}
 	}
-	if outcome.DoneAtS = max(outcome.DoneAtS, outcome.AtS); err != nil {
+	outcome.DoneAtS = max(outcome.DoneAtS, outcome.AtS)
+	if err != nil {
 		outcome.Error = err.Error()
 		r.say("event %5.1f s  %v failed: %v", r.now().Seconds(), e, err)
 	}
@@ -127,7 +128,8 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 		}
 		operation = response.GetOperation()
 	}
-	if e.DoneAtS, e.Tenants = r.now().Seconds(), operation.GetDone(); operation.GetState() != "done" {
+	e.DoneAtS, e.Tenants = r.now().Seconds(), operation.GetDone()
+	if operation.GetState() != "done" {
 		return fmt.Errorf("operation %s failed: %s", operation.GetId(), operation.GetDetail())
 	}
 	return nil

@@ -75,7 +75,8 @@ func (p *pacer) pace(ctx context.Context, rate float64) {
 	for sent := 0; next < p.plan.to && ctx.Err() == nil; {
 		now := p.now()
 		for ; next <= now && next < p.plan.to; next += gap() {
-			if sent++; sent%16 == 0 {
+			sent++
+			if sent%16 == 0 {
 				now = p.now()
 				p.recorder.add(sent/16, sample{series: results.Lateness, intended: next, answered: now, outcome: timed})
 				p.release(now)

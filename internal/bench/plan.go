@@ -34,7 +34,8 @@ func (r *run) plan() []*plan {
 		if keys[phase.KeyZipf] == nil {
 			keys[phase.KeyZipf] = workload.NewTable(workload.Zipf(max(w.RecordsPerTenant, 1), phase.KeyZipf))
 		}
-		if p.rate = workload.Sum(rates) * workload.Sum(mine); p.rate > 0 {
+		p.rate = workload.Sum(rates) * workload.Sum(mine)
+		if p.rate > 0 {
 			p.kinds, p.tenants, p.keys, p.hot = workload.NewTable(rates), workload.NewTable(mine), keys[phase.KeyZipf], hot
 		}
 		plans = append(plans, p)

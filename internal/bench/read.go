@@ -20,7 +20,8 @@ type read struct {
 func (p *pacer) startRead(op operation, k kind) {
 	rd, t := &read{operation: op}, op.tenant
 	t.mu.Lock()
-	if rd.key = p.drawKey(t); k == getWithToken {
+	rd.key = p.drawKey(t)
+	if k == getWithToken {
 		rd.after, rd.key = t.latest, t.latest.key
 	}
 	t.mu.Unlock()
@@ -106,7 +107,8 @@ func (rd *read) checkGet(result client.Result) {
 	t.learnEpoch(seen.At.Epoch)
 	if whole {
 		t.mu.Lock()
-		if t.order.Saw(seen); rd.after.text != "" {
+		t.order.Saw(seen)
+		if rd.after.text != "" {
 			t.order.Honoured(rd.after.at, seen.At)
 		}
 		t.mu.Unlock()

@@ -53,7 +53,8 @@ func (s *sending) answered(result client.Result) {
 	} else if !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_DISK_FULL {
 		s.run.wrong(s.tenant, "a repeat of write %d was refused: %v", w.Serial, refusal)
 	}
-	if s.timed = false; s.inDoubt && (refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL) {
+	s.timed = false
+	if s.inDoubt && (refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL) {
 		s.settleLater()
 	} else {
 		s.end(func() {})

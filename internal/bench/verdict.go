@@ -26,7 +26,8 @@ func (r *run) lost(t *tenant, format string, args ...any) {
 func (r *run) accuse(count *uint64, t *tenant, format string, args ...any) {
 	const mostEvidence = 20
 	r.note(func(v *results.Verdict) {
-		if *count++; *count <= mostEvidence {
+		*count++
+		if *count <= mostEvidence {
 			line := fmt.Sprintf("at %.2f s, tenant %s: %s", r.now().Seconds(), t.name, fmt.Sprintf(format, args...))
 			v.Evidence = append(v.Evidence, line)
 			fmt.Fprintln(r.Progress, "WRONG:", line)

@@ -38,7 +38,8 @@ func (t *tenant) layTrunk() {
 		if previous != nil && w.epoch < previous.epoch {
 			t.violate(ruleFence, "the order goes back to an old epoch", previous, w)
 		}
-		if previous = w; w.logged {
+		previous = w
+		if w.logged {
 			lastLogged[writerOf(w.epoch)] = w
 		}
 	}

@@ -90,7 +90,8 @@ func (h *History) add(line fileLine) error {
 func encodeCall(c *Call) (encoded *fileCall, err error) {
 	encoded = &fileCall{Start: c.Start, End: c.End, Region: c.Region.Name(), Node: c.Node, Final: c.Final}
 	options := protojson.MarshalOptions{UseProtoNames: true}
-	if encoded.Request, err = options.Marshal(c.Request); err == nil && c.Response != nil {
+	encoded.Request, err = options.Marshal(c.Request)
+	if err == nil && c.Response != nil {
 		encoded.Response, err = options.Marshal(c.Response)
 	}
 	return encoded, err
@@ -101,7 +102,8 @@ func decodeCall(encoded *fileCall) (c *Call, err error) {
 	if c.Region, err = pb.ParseRegion(encoded.Region); err != nil {
 		return nil, err
 	}
-	if err = protojson.Unmarshal(encoded.Request, c.Request); err == nil && encoded.Response != nil {
+	err = protojson.Unmarshal(encoded.Request, c.Request)
+	if err == nil && encoded.Response != nil {
 		c.Response = &pb.Response{}
 		err = protojson.Unmarshal(encoded.Response, c.Response)
 	}

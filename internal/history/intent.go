@@ -125,7 +125,8 @@ func (t *tenant) checkUnmatched(unmatched []*write, byContent map[string][]*inte
 		}
 		t.checkAsked(w, p.causes, attempts)
 		if w.fate == survived && len(p.causes) > 0 {
-			if p.spare--; p.spare < 0 {
+			p.spare--
+			if p.spare < 0 {
 				t.violate(ruleOnce, "a write survived more often than it was asked for", w)
 			}
 		}

@@ -178,7 +178,8 @@ func (l *line) holeIn(after, upTo uint64) bool {
 // nextChange returns the first position after seq at which a record may change.
 func (l *line) nextChange(key string, seq uint64) (next uint64, ok bool) {
 	if seq < l.fork {
-		if next, ok = l.trunk.nextChange(key, seq); ok && next <= l.fork {
+		next, ok = l.trunk.nextChange(key, seq)
+		if ok && next <= l.fork {
 			return next, true
 		}
 	}

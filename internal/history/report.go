@@ -95,7 +95,8 @@ func (r *Report) String() string {
 }
 
 func (r *Report) violate(rule Rule, summary string, evidence ...any) {
-	if r.Broken[rule]++; r.Broken[rule] > violationsKeptPerRule {
+	r.Broken[rule]++
+	if r.Broken[rule] > violationsKeptPerRule {
 		return
 	}
 	v := Violation{Rule: rule, Summary: summary}

@@ -84,7 +84,8 @@ func (s *story) survives(op *pb.Op) {
 	s.inBoth(func(e *ending) {
 		e.tenant.Seq++
 		e.logs[pb.West] = append(e.logs[pb.West], entry(e.tenant.Seq, 2, e.tenant.Seq, op))
-		if delete(e.records, op.Key); len(op.Value) > 0 {
+		delete(e.records, op.Key)
+		if len(op.Value) > 0 {
 			e.records[op.Key] = &pb.Record{Key: op.Key, Value: op.Value, Etag: fmt.Sprintf("etag-2.%d", e.tenant.Seq)}
 		}
 		e.ledger[0].Ops[0].Current = e.records["a"].GetValue()

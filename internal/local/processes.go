@@ -98,7 +98,8 @@ func (c *Cluster) signal(names []string, signal unix.Signal, patience time.Durat
 	}
 	waiting := slices.Clone(names)
 	for deadline := time.Now().Add(patience); ; time.Sleep(2 * time.Millisecond) {
-		if waiting = slices.DeleteFunc(waiting, done); len(waiting) == 0 {
+		waiting = slices.DeleteFunc(waiting, done)
+		if len(waiting) == 0 {
 			return nil
 		}
 		if time.Now().After(deadline) {

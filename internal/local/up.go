@@ -61,7 +61,8 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if err = c.locked(func() error { return c.launchAll(o) }); c.tether == nil {
+	err = c.locked(func() error { return c.launchAll(o) })
+	if c.tether == nil {
 		return nil, err
 	}
 	if err == nil {

@@ -38,7 +38,8 @@ func passes(t *testing.T, config bench.Config) *results.Report {
 		t.Fatal(err)
 	}
 	report := raw.Report()
-	if report.Summarize(t.Output()); raw.Verdict.Err() != nil {
+	report.Summarize(t.Output())
+	if raw.Verdict.Err() != nil {
 		t.Fatal(raw.Verdict.Err())
 	}
 	return report

@@ -64,7 +64,8 @@ func (b *busyTenant) after(seq uint64) map[string]string {
 	records := map[string]string{}
 	for i := range seq {
 		for _, op := range b.commits[i+1] {
-			if records[op.Key] = string(op.Value); op.Value == nil {
+			records[op.Key] = string(op.Value)
+			if op.Value == nil {
 				delete(records, op.Key)
 			}
 		}

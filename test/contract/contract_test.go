@@ -80,7 +80,8 @@ func (t trial) everywhere(nodes []string, request string, status int, headers ..
 func (t trial) until(node, request string, holds func(reply) bool, headers ...string) (r reply) {
 	t.Helper()
 	harness.Eventually(t, request+" at "+node, func() error {
-		if r = t.do(node, request, "", headers...); !holds(r) {
+		r = t.do(node, request, "", headers...)
+		if !holds(r) {
 			return fmt.Errorf("%d %.500s", r.Status, r.Body)
 		}
 		return nil

@@ -152,7 +152,8 @@ func testTokens(t trial) {
 	token := t.do("east-0", "PUT ~/records/k", "1").is(200).text("token")
 	for i := range token {
 		damaged := []byte(token)
-		if damaged[i] = 'A'; token[i] == 'A' {
+		damaged[i] = 'A'
+		if token[i] == 'A' {
 			damaged[i] = 'B'
 		}
 		t.do("west-0", "GET ~/records/k", "", "Homeport-After", string(damaged)).refused(400, "invalid")

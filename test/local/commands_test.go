@@ -156,7 +156,8 @@ func TestKillPauseAndWipe(t *testing.T) {
 	}
 	shows(t, c, "east-2", `{"quantity":1}`)
 
-	if do("pause", "west-1"); state(c.Node("west-1").PID) != "T" {
+	do("pause", "west-1")
+	if state(c.Node("west-1").PID) != "T" {
 		t.Error("west-1 is not stopped")
 	}
 	do("resume", "west-1")

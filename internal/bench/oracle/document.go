@@ -94,7 +94,8 @@ func appendOrder(doc []byte, random *rand.Rand, length int) []byte {
 		whole = len(doc)
 		doc = appendField(doc, random, field)
 	}
-	if doc = doc[:whole]; doc[whole-1] == '}' {
+	doc = doc[:whole]
+	if doc[whole-1] == '}' {
 		doc = append(doc, ']')
 	}
 	if len(doc)+note > length {
@@ -145,7 +146,8 @@ func appendField(doc []byte, random *rand.Rand, field int) []byte {
 func appendCode(doc []byte, random *rand.Rand, n int) []byte {
 	var bits uint64
 	for i := range n {
-		if bits >>= 5; i%12 == 0 {
+		bits >>= 5
+		if i%12 == 0 {
 			bits = random.Uint64()
 		}
 		doc = append(doc, "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[bits&31])

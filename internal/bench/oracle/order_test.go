@@ -114,7 +114,8 @@ func TestAnswersInAnyOrder(t *testing.T) {
 			trial.Begin(w)
 			underWay = append(underWay, func() {
 				now = state{Position{now.at.Epoch, now.at.Seq + 1}, maps.Clone(now.data)}
-				if now.data[w.Keys[0]] = Version(w.Serial); w.Deletes {
+				now.data[w.Keys[0]] = Version(w.Serial)
+				if w.Deletes {
 					delete(now.data, w.Keys[0])
 				}
 				kept, ever = append(kept, now), append(ever, now)

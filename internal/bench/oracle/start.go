@@ -67,7 +67,8 @@ func (s *Start) pin(key uint32, v Version) bool {
 		if s.pins == nil {
 			s.pins = make([]uint16, s.Next-s.Oldest)
 		}
-		if s.pins[key-s.Oldest] = uint16(v); v == Absent {
+		s.pins[key-s.Oldest] = uint16(v)
+		if v == Absent {
 			s.pins[key-s.Oldest] = pinnedAbsent
 		}
 	}

@@ -144,7 +144,8 @@ func (r *Raw) unloaded(from, to float64) float64 {
 func (r *Raw) first(from float64, test func(a, b Status) bool) (at float64, found bool) {
 	latest := map[string]Status{}
 	for _, s := range r.Statuses {
-		if latest[s.Region] = s; s.At >= from && len(latest) == 2 && test(latest["east"], latest["west"]) {
+		latest[s.Region] = s
+		if s.At >= from && len(latest) == 2 && test(latest["east"], latest["west"]) {
 			return s.At, true
 		}
 	}

@@ -132,7 +132,8 @@ func (r *Raw) count(p *Phase, seconds []Second) {
 			}
 			p.Misses[name] += refusals.Count
 			p.LastMissS = s.At + 1 - seconds[0].At
-			if missed += refusals.Count; refusals.Code == pb.Code_CODE_OVERLOADED.Name() {
+			missed += refusals.Count
+			if refusals.Code == pb.Code_CODE_OVERLOADED.Name() {
 				shed += refusals.Count
 			}
 		}
@@ -146,7 +147,8 @@ func (r *Raw) count(p *Phase, seconds []Second) {
 func (r *Raw) judgeGenerators(p *Phase, phase int) {
 	const busyShare, lateMs, lateShare = 0.8, 1.0, 0.25
 	for _, g := range r.Generators {
-		if p.GeneratorCoresBusy += g.CoresBusy[phase]; g.CoresBusy[phase] > busyShare*float64(g.Cores) {
+		p.GeneratorCoresBusy += g.CoresBusy[phase]
+		if g.CoresBusy[phase] > busyShare*float64(g.Cores) {
 			p.GeneratorBottleneck = fmt.Sprintf("part %d kept %.1f of its %d cores busy", g.Part, g.CoresBusy[phase], g.Cores)
 		}
 	}

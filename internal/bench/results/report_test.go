@@ -127,7 +127,8 @@ func TestOnlyAFaultExcusesARefusal(t *testing.T) {
 			t.Errorf("%+v", c)
 		}
 	}
-	if r.Events = nil; r.expected(farWrite, 20) {
+	r.Events = nil
+	if r.expected(farWrite, 20) {
 		t.Error("a cluster that cut itself off was excused")
 	}
 }

@@ -50,7 +50,8 @@ func (h Histogram) Add(t Tally) {
 	for micros := uint64(0); len(t) > 0; {
 		step, a := binary.Uvarint(t)
 		count, b := binary.Uvarint(t[max(a, 0):])
-		if micros += step; a <= 0 || b <= 0 || h.hdr.RecordValues(int64(micros), int64(count)) != nil {
+		micros += step
+		if a <= 0 || b <= 0 || h.hdr.RecordValues(int64(micros), int64(count)) != nil {
 			return
 		}
 		t = t[a+b:]

@@ -18,7 +18,8 @@ func NewTable(weights []float64) Table {
 	var short, tall []uint32
 	for i, w := range weights {
 		t[i].other = uint32(i)
-		if height[i] = w * float64(len(weights)) / total; height[i] < 1 {
+		height[i] = w * float64(len(weights)) / total
+		if height[i] < 1 {
 			short = append(short, uint32(i))
 		} else {
 			tall = append(tall, uint32(i))
@@ -28,7 +29,8 @@ func NewTable(weights []float64) Table {
 		s, donor := short[len(short)-1], tall[len(tall)-1]
 		short = short[:len(short)-1]
 		t[s] = column{own: uint32(height[s] * math.MaxUint32), other: donor}
-		if height[donor] -= 1 - height[s]; height[donor] < 1 {
+		height[donor] -= 1 - height[s]
+		if height[donor] < 1 {
 			tall, short = tall[:len(tall)-1], append(short, donor)
 		}
 	}

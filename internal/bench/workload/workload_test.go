@@ -83,11 +83,13 @@ func TestPartsShareTheTenantsAndTheLoad(t *testing.T) {
 		for _, rank := range ranks {
 			load += shares[rank]
 		}
-		if all = append(all, ranks...); math.Abs(load-1.0/8) > 0.001 || len(ranks) < 4500 {
+		all = append(all, ranks...)
+		if math.Abs(load-1.0/8) > 0.001 || len(ranks) < 4500 {
 			t.Errorf("part %d has %d tenants and %.3f of the load", part, len(ranks), load)
 		}
 	}
-	if slices.Sort(all); len(all) != w.Tenants || len(slices.Compact(all)) != w.Tenants {
+	slices.Sort(all)
+	if len(all) != w.Tenants || len(slices.Compact(all)) != w.Tenants {
 		t.Error("the parts do not have each tenant once")
 	}
 }

@@ -124,7 +124,8 @@ func (r *Recorder) record(call *history.Call) *history.Call {
 
 func (r *Recorder) ask(region pb.Region, request *pb.Request) (call *history.Call) {
 	for _, node := range r.likeliestFirst(r.layout.Regions[region.Name()]) {
-		if call = r.send(region, node, request); call.Response.GetError().GetDetail() != notSent {
+		call = r.send(region, node, request)
+		if call.Response.GetError().GetDetail() != notSent {
 			break
 		}
 	}

@@ -134,7 +134,8 @@ func operatorRoute(request *pb.Request) *route {
 func commitRoute(c *pb.CommitRequest) (r *route) {
 	if op := c.Ops[0]; len(c.Ops) == 1 {
 		r = newRoute(http.MethodPut, "/tenants/"+c.Tenant+"/records/"+op.Key, "commit")
-		if r.body = op.Value; len(op.Value) == 0 {
+		r.body = op.Value
+		if len(op.Value) == 0 {
 			r.method = http.MethodDelete
 		}
 		if op.IfMatch != "" {

@@ -46,7 +46,8 @@ func (e *exchange) enqueue(id uint64, response *pb.Response, size int) {
 		e.queue = append(e.queue, newParcel())
 	}
 	e.queue[len(e.queue)-1].add(response, size)
-	if e.queued++; e.queued == 1 {
+	e.queued++
+	if e.queued == 1 {
 		signal(e.wake)
 	}
 }
@@ -55,7 +56,8 @@ func (e *exchange) enqueue(id uint64, response *pb.Response, size int) {
 func (e *exchange) worked() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.working--; len(e.queue) > 0 {
+	e.working--
+	if len(e.queue) > 0 {
 		signal(e.flush)
 	}
 }
@@ -84,7 +86,8 @@ func (e *exchange) send() {
 		stuck.Reset(limits.TransferTime)
 		err := e.sendMessage()
 		stuck.Stop()
-		if last = time.Now(); err != nil {
+		last = time.Now()
+		if err != nil {
 			e.end(err)
 			return
 		}
@@ -143,7 +146,8 @@ func (e *exchange) take() (p parcel, due bool) {
 		return parcel{encoded: new([]byte)}, due
 	}
 	p = e.queue[0]
-	if e.queue, e.queued = slices.Delete(e.queue, 0, 1), e.queued-p.answers; e.queued > 0 {
+	e.queue, e.queued = slices.Delete(e.queue, 0, 1), e.queued-p.answers
+	if e.queued > 0 {
 		signal(e.flush)
 		signal(e.wake)
 	}

@@ -113,7 +113,8 @@ func (g *gate) leave(who share, weight int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.total -= weight
-	if g.held[who] -= int32(weight); g.held[who] == 0 {
+	g.held[who] -= int32(weight)
+	if g.held[who] == 0 {
 		g.holders--
 	}
 }

@@ -34,7 +34,8 @@ func TestGateShedsWhoeverFloods(t *testing.T) {
 	if g.total != g.limit {
 		t.Errorf("a standing queue holds %d, want the limit", g.total)
 	}
-	if now = now.Add(time.Second); fill(g, 0, now) != g.ceiling-g.limit {
+	now = now.Add(time.Second)
+	if fill(g, 0, now) != g.ceiling-g.limit {
 		t.Errorf("after a quiet second a new burst was cut short at %d", g.total)
 	}
 }

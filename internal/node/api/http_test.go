@@ -58,7 +58,8 @@ func TestOnlyQuestionsThatWaitForNothingGoFar(t *testing.T) {
 	}
 	// The router serves a get from its own copy before it looks at the flag.
 	read := get(1, "acme")
-	if read.Far = true; validate.Request(read) == nil {
+	read.Far = true
+	if validate.Request(read) == nil {
 		t.Error("a record may be asked for from afar")
 	}
 }

@@ -25,7 +25,8 @@ func HashOf(token string) Hash { return sha256.Sum256([]byte(token)) }
 // Bearer returns the hash of the token in an Authorization header.
 func Bearer(header string) (Hash, *pb.Error) {
 	scheme, token, _ := strings.Cut(header, " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
+	token = strings.TrimSpace(token)
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
 		return Hash{}, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, `send the header "Authorization: Bearer TOKEN"`)
 	}
 	return HashOf(token), nil

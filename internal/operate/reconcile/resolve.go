@@ -106,7 +106,8 @@ func (t *Tally) add(id string, w *pb.StrandedWrite, refusal error) {
 	case pb.StrandedState_STRANDED_STATE_SUPERSEDED:
 		t.Superseded++
 	default:
-		if t.Refused++; t.Refused <= refusalsKept {
+		t.Refused++
+		if t.Refused <= refusalsKept {
 			t.Refusals = append(t.Refusals, Refusal{id, fmt.Sprint(refusal)})
 		}
 	}

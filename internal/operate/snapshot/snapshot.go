@@ -57,7 +57,8 @@ func NewReader(ctx context.Context, c *client.Client) (*Reader, error) {
 func (r *Reader) Take(ctx context.Context, tenant, after string) (s *Snapshot, err error) {
 	for attempt := range attempts {
 		var last Point
-		if s, last, err = r.pages(ctx, tenant, after, attempt == 0); err == nil && attempt == 0 && last.Seq != s.Seq {
+		s, last, err = r.pages(ctx, tenant, after, attempt == 0)
+		if err == nil && attempt == 0 && last.Seq != s.Seq {
 			// The first page's write may be hours back in the log. Now that there is a recent one, start from that.
 			after = last.Token
 			continue
@@ -100,7 +101,8 @@ func (r *Reader) pages(ctx context.Context, tenant, after string, untilWritten b
 		if err != nil {
 			return nil, last, err
 		}
-		if last = (Point{page.Epoch, page.Seq, page.Token}); s == nil {
+		last = (Point{page.Epoch, page.Seq, page.Token})
+		if s == nil {
 			s = &Snapshot{Tenant: tenant, Point: last, Records: map[string][]byte{}}
 		}
 		for _, record := range page.Items {
@@ -134,7 +136,8 @@ func (r *Reader) Advance(ctx context.Context, s *Snapshot, to Point) error {
 			return err
 		}
 		for _, e := range page.Items {
-			if request.After = &e.Offset; e.Tenant == s.Tenant && e.Kind == "write" && e.Offset <= end.Offset && !s.apply(e) {
+			request.After = &e.Offset
+			if e.Tenant == s.Tenant && e.Kind == "write" && e.Offset <= end.Offset && !s.apply(e) {
 				return ErrBroken
 			}
 		}

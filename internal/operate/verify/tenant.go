@@ -41,7 +41,8 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 		return cmp.Or(what, fmt.Sprintf("its stored records differ after write %d", east.Seq)), err
 	}
 	for range looks {
-		if what, err = c.lookAgain(ctx, tenant, p); what == "" || err != nil {
+		what, err = c.lookAgain(ctx, tenant, p)
+		if what == "" || err != nil {
 			break
 		}
 		time.Sleep(lookEvery)

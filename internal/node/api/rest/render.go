@@ -73,7 +73,8 @@ func appendMessage(b []byte, message protoreflect.Message) []byte {
 		if empty && m.optional {
 			continue
 		}
-		switch b = appendName(b, nameIn(message, m)); {
+		b = appendName(b, nameIn(message, m))
+		switch {
 		case empty:
 			b = append(b, "null"...)
 		case m.field.IsList():

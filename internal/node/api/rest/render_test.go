@@ -57,7 +57,8 @@ func TestEveryMessageRendersAsItsSchemaSays(t *testing.T) {
 			t.Fatalf("%s: %v", text, err)
 		}
 		var result huma.ValidateResult
-		if huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, parsed, &result); len(result.Errors) > 0 {
+		huma.Validate(schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, parsed, &result)
+		if len(result.Errors) > 0 {
 			t.Errorf("%s: %v", text, result.Errors)
 		}
 	}

@@ -214,7 +214,8 @@ func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 func listed(etag string, header []string, prefix string) bool {
 	for _, line := range header {
 		for item := range strings.SplitSeq(line, ",") {
-			if item = unquoteETag(strings.TrimPrefix(strings.TrimSpace(item), prefix)); item == etag || item == "*" {
+			item = unquoteETag(strings.TrimPrefix(strings.TrimSpace(item), prefix))
+			if item == etag || item == "*" {
 				return true
 			}
 		}

@@ -79,7 +79,8 @@ func postMove(in *input) *pb.Request {
 type flag bool
 
 func (f *flag) UnmarshalJSON(value []byte) error {
-	if *f = string(value) == "true"; !*f && string(value) != "false" {
+	*f = string(value) == "true"
+	if !*f && string(value) != "false" {
 		return validate.Invalid("expected true or false, not %.50s", value)
 	}
 	return nil

@@ -91,7 +91,8 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if refusal != nil {
 			return refusal
 		}
-		if bytes += len(op.Value); bytes > limits.CommitBytes {
+		bytes += len(op.Value)
+		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
 		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes), validDocument(op))
