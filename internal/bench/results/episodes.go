@@ -109,25 +109,34 @@ func (r *Raw) takeovers() []Takeover {
 	}
 }
 
+// dyingSeconds is how long a region's death may take. Its nodes do not stop at the same instant, so
+// the last of them may still answer, and say that the region is fenced.
+const dyingSeconds = 2
+
 // death returns the time of the event that led to a takeover. If that was someone else's doing, it
-// returns when the survivor last had news of the other region; or, if that region outlived the link
-// and then fell silent, when it last answered.
+// returns when the survivor last had news of the other region; or, if that region served on through a
+// cut and then fell silent, when it last served.
 func (r *Raw) death(before []Status, decided Status) float64 {
 	heard := decided.At
-	var answered, latest Status // of the deposed region
+	var served, answered, latest Status // of the deposed region
 	for _, s := range before {
-		switch {
-		case s.Region == decided.Region && s.LinkUp:
+		if s.Region == decided.Region && s.LinkUp {
 			heard = s.At - s.LagSeconds
-		case s.Region == decided.Deposed && s.State != "":
-			answered, latest = s, s
-		case s.Region == decided.Deposed:
-			latest = s
+		}
+		if s.Region != decided.Deposed {
+			continue
+		}
+		latest = s
+		if s.State != "" {
+			answered = s
+		}
+		if s.State == "serving" {
+			served = s
 		}
 	}
 	died := heard
-	if answered.State == "serving" && !answered.LinkUp && latest.State == "" {
-		died = max(heard, answered.At)
+	if fellSilent := latest.State == "" && answered.At-served.At <= dyingSeconds; fellSilent && !served.LinkUp {
+		died = max(heard, served.At)
 	}
 	return r.lastEvent(min(heard, decided.At)-noticeSeconds, decided.At, func(e workload.Event) bool {
 		return e.Separates() && (e.Region == decided.Deposed || e.From == decided.Deposed)
