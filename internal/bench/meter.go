@@ -5,13 +5,10 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/clusterfile"
@@ -117,15 +114,4 @@ func (s *scraper) scrape(ctx context.Context, url string) map[string]float64 {
 		return nil
 	}
 	return metrics
-}
-
-// ownUsage returns the CPU time and the peak memory of this process.
-func ownUsage() (cpu time.Duration, memoryBytes uint64) {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only on bad arguments
-	memoryBytes = uint64(usage.Maxrss)
-	if runtime.GOOS != "darwin" {
-		memoryBytes <<= 10
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), memoryBytes
 }

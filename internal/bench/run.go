@@ -27,6 +27,7 @@ import (
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -135,10 +136,9 @@ func (r *run) drive(ctx context.Context, plans []*plan) error {
 	generator := results.Generator{Part: r.Part, Cores: runtime.GOMAXPROCS(0)}
 	for _, p := range plans {
 		r.sleepUntil(traffic, p.from)
-		before, _ := ownUsage()
+		before := usage.CPU()
 		r.offer(traffic, p)
-		after, _ := ownUsage()
-		generator.CoresBusy = append(generator.CoresBusy, (after-before).Seconds()/p.Seconds)
+		generator.CoresBusy = append(generator.CoresBusy, (usage.CPU()-before).Seconds()/p.Seconds)
 	}
 	followers.Wait()
 	if traffic.Err() != nil {
@@ -147,7 +147,7 @@ func (r *run) drive(ctx context.Context, plans []*plan) error {
 	if err := r.audit(ending); err != nil {
 		r.note(func(v *results.Verdict) { v.Evidence = append(v.Evidence, "the audit did not finish: "+err.Error()) })
 	}
-	_, generator.PeakMemoryBytes = ownUsage()
+	generator.PeakMemoryBytes = usage.PeakMemoryBytes()
 	r.raw.Generators = []results.Generator{generator}
 	return ctx.Err()
 }

@@ -1,13 +1,10 @@
 package node
 
 import (
-	"runtime"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,13 +16,6 @@ func (t *traffic) read() *pb.NodeTraffic {
 	if server := t.server.Load(); server != nil {
 		line = server.Traffic()
 	}
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
-		line.CpuSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-		line.MemoryBytes = uint64(usage.Maxrss) // the peak, in bytes on macOS
-		if runtime.GOOS == "linux" {
-			line.MemoryBytes <<= 10
-		}
-	}
+	line.CpuSeconds, line.MemoryBytes = usage.CPU().Seconds(), usage.PeakMemoryBytes()
 	return line
 }

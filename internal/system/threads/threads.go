@@ -9,8 +9,9 @@ import (
 	"context"
 	"math"
 	"runtime"
-	"syscall"
 	"time"
+
+	"tidewell.dev/homeport/internal/system/usage"
 )
 
 const (
@@ -35,9 +36,9 @@ func Govern(ctx context.Context) {
 		runtime.GOMAXPROCS(3)
 		<-ctx.Done()
 	}
-	for began, spent := time.Now(), cpuTime(); ctx.Err() == nil && g.most > 2; {
+	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil && g.most > 2; {
 		time.Sleep(period)
-		took, used := time.Since(began), cpuTime()-spent
+		took, used := time.Since(began), usage.CPU()-spent
 		began, spent = began.Add(took), spent+used
 		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
 	}
@@ -64,10 +65,4 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 	}
 	g.periods, g.cores = 0, 0
 	return g.threads
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
