@@ -12,7 +12,10 @@ import (
 // ask makes one call in a region and waits for it, with the target's own retries.
 func (r *run) ask(ctx context.Context, region pb.Region, timeout time.Duration, request *pb.Request) client.Result {
 	answered := make(chan client.Result, 1)
-	r.Target.Send(client.Call{Request: request, Prefer: region, Pinned: true, Timeout: timeout, Done: func(result client.Result) { answered <- result }})
+	r.Target.Send(client.Call{
+		Request: request, Prefer: region, Pinned: true, Timeout: timeout,
+		Done: func(result client.Result) { answered <- result },
+	})
 	select {
 	case result := <-answered:
 		return result

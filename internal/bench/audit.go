@@ -107,14 +107,14 @@ func (r *run) agreedEnd(ctx context.Context, t *tenant) (oracle.Position, string
 	acknowledged := t.latest.at
 	t.mu.Unlock()
 	// Any copy may answer, and one that is behind would make writes look lost.
-	for lagging := time.Now().Add(min(answerTimeout, r.Patience/4)); ; {
+	for deadline := time.Now().Add(min(answerTimeout, r.Patience/4)); ; {
 		east, eastErr := r.newest(ctx, pb.East, t, "")
 		west, westErr := r.newest(ctx, pb.West, t, "")
 		if err := errors.Join(eastErr, westErr); err != nil {
 			return oracle.Position{}, "", err
 		}
 		end, other := oracle.Position{Epoch: east.Epoch, Seq: east.Seq}, oracle.Position{Epoch: west.Epoch, Seq: west.Seq}
-		if end == other && (end.Compare(acknowledged) >= 0 || time.Now().After(lagging)) {
+		if end == other && (end.Compare(acknowledged) >= 0 || time.Now().After(deadline)) {
 			return end, east.Token, nil
 		}
 		if !clock.Sleep(ctx, statusGap) {

@@ -5,12 +5,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	pb "tidewell.dev/homeport/proto/homeportv1"
-
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Connect points the run at the Homeport cluster that a cluster.json describes. Unless faults are

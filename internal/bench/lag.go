@@ -31,7 +31,7 @@ func (r *run) offerToProbe(t *tenant, written token) {
 }
 
 // probeLag times one write after another, from its acknowledgement until a read with its token is
-// answered in the other region. That takes the cluster's word for nothing.
+// answered in the other region. So it does not depend on the lag that the cluster reports.
 func (r *run) probeLag(ctx context.Context) {
 	phases, cancel := context.WithDeadline(ctx, r.zero.Add(r.Workload.Length()))
 	defer cancel()

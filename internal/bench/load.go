@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
-	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -109,17 +109,14 @@ func (r *run) loadTenant(ctx context.Context, t *tenant, perCommit int, written 
 
 func (r *run) findOrCreate(ctx context.Context, t *tenant) (*pb.Tenant, error) {
 	home := r.Workload.Home(t.rank)
-	response, err := r.insist(ctx, home, getTenant(t))
-	if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) {
+	get := &pb.GetTenantRequest{Tenant: t.name}
+	response, err := r.insist(ctx, home, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: get}})
+	if errors.Is(err, client.ErrTenantNotFound) {
 		create := &pb.CreateTenantRequest{Tenant: t.name, Home: home}
 		response, err = r.insist(ctx, home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
 		return response.GetCreateTenant().GetTenant(), err
 	}
 	return response.GetTenant(), err
-}
-
-func getTenant(t *tenant) *pb.Request {
-	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: t.name}}}
 }
 
 // loadCommit puts the keys from first up to end. It is the same in every run.
@@ -135,25 +132,13 @@ func (r *run) loadCommit(t *tenant, first, end int) *pb.CommitRequest {
 	}
 }
 
-// puts makes a new document for each key, smaller than drawn only if the commit would be too large.
-func puts(t *tenant, keys []uint32, stamp oracle.Stamp, sizes workload.Sizes, random *rand.Rand) []*pb.Op {
-	ops := make([]*pb.Op, len(keys))
-	room := limits.CommitBytes - len(keys)*oracle.SmallestDocument
-	for i, key := range keys {
-		doc := oracle.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
-		room -= len(doc) - oracle.SmallestDocument
-		ops[i] = &pb.Op{Key: oracle.KeyName(key), Value: doc}
-	}
-	return ops
-}
-
 // newest returns a page with the tenant's newest key, if it has any.
 func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after string) (*pb.ListResponse, error) {
 	list := &pb.ListRequest{Tenant: t.name, Limit: 1, After: after}
-	for unheardOf := time.Now().Add(10 * time.Second); ; {
+	for deadline := time.Now().Add(10 * time.Second); ; {
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_List{List: list}})
-		// A tenant with no records has no token of a write to wait for.
-		if errors.Is(err, &pb.Error{Code: pb.Code_CODE_TENANT_NOT_FOUND}) && time.Now().Before(unheardOf) && clock.Sleep(ctx, 20*time.Millisecond) {
+		// A new tenant with no records has no token to wait for, so this region may not have it yet.
+		if errors.Is(err, client.ErrTenantNotFound) && time.Now().Before(deadline) && clock.Sleep(ctx, 20*time.Millisecond) {
 			continue
 		}
 		if page := response.GetList(); err != nil || len(page.GetItems()) > 0 || page.GetNext() == "" {
@@ -163,7 +148,7 @@ func (r *run) newest(ctx context.Context, region pb.Region, t *tenant, after str
 	}
 }
 
-// adopt starts the tenant's order from the page with its newest key.
+// adopt starts the tenant's order from the page with its newest key. A tenant is used if an earlier run has written to it.
 func (r *run) adopt(t *tenant, page *pb.ListResponse, used bool) error {
 	records := uint32(r.Workload.RecordsPerTenant)
 	t.next = records

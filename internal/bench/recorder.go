@@ -19,7 +19,7 @@ const (
 	notFound
 	conditionFailed
 	refused
-	// timed is a measurement that is no operation.
+	// timed is a measurement, such as of lag, and not an operation.
 	timed
 )
 
@@ -31,10 +31,7 @@ type sample struct {
 	bystander          bool
 }
 
-const (
-	gatherGap   = 20 * time.Millisecond
-	progressGap = 5 * time.Second
-)
+const gatherGap = 20 * time.Millisecond
 
 // recorder turns samples into a timeline. Operations only append to one of several trays; one
 // goroutine empties those, and owns the histograms.
@@ -84,18 +81,17 @@ func (rec *recorder) gather() {
 
 func (rec *recorder) count(s *sample) {
 	second := rec.secondOf(s.intended)
-	if s.outcome != timed {
-		rec.seconds[second].Offered++
+	if s.outcome == timed {
+		rec.time(second, s.series, s)
+		return
 	}
-	switch s.outcome {
-	case refused:
+	rec.seconds[second].Offered++
+	if s.outcome == refused {
 		rec.seconds[second].Refuse(results.Refusals{Series: s.series, Code: s.code, Count: 1})
 		return
-	case served, notFound, timed:
-		rec.time(second, s.series, s)
 	}
-	if s.outcome == timed {
-		return
+	if s.outcome != conditionFailed {
+		rec.time(second, s.series, s)
 	}
 	switch {
 	case s.bystander && s.series == results.Write && s.outcome == served:
@@ -124,7 +120,7 @@ func countAnswer(in *results.Second, s *sample) {
 
 func (rec *recorder) secondOf(at time.Duration) int {
 	if i := int(at / time.Second); i >= 0 && i+1 < len(rec.starts) && rec.starts[i] <= at && at < rec.starts[i+1] {
-		return i // as it is until a phase ends on a fraction
+		return i // the usual case: no phase so far has ended on a fraction of a second
 	}
 	return max(0, sort.Search(len(rec.starts), func(i int) bool { return rec.starts[i] > at })-1)
 }
@@ -176,21 +172,4 @@ func (r *run) collect(ctx context.Context) {
 			told = sealed
 		}
 	}
-}
-
-func (r *run) tell(seconds []results.Second, length time.Duration) {
-	var writes, reads, refusals uint64
-	write, read := results.NewHistogram(), results.NewHistogram()
-	for _, s := range seconds {
-		writes, reads = writes+s.Writes, reads+s.Reads
-		write.Add(s.Latency[results.Write])
-		read.Add(s.Latency[results.Read])
-		for _, refused := range s.Refusals {
-			refusals += refused.Count
-		}
-	}
-	last := seconds[len(seconds)-1]
-	r.say("%s %5.0f s  %6.0f writes/s p99 %6.1f ms  %7.0f reads/s p99 %6.1f ms  %d refused  %s",
-		r.Workload.Phases[last.Phase].Name, last.At+1, float64(writes)/length.Seconds(), write.Milliseconds(99),
-		float64(reads)/length.Seconds(), read.Milliseconds(99), refusals, r.describeRegions())
 }

@@ -10,6 +10,11 @@
 //
 // Operations run on callbacks and not on goroutines. All that they share is in a tenant, under its
 // lock, or goes to the recorder.
+//
+// A run goes through the files in this order: load.go puts the data in place; plan.go and pacer.go
+// choose each operation; read.go, write.go and sending.go carry it out and tell package oracle its
+// answer; recorder.go times it for package results; and audit.go reads everything back. Meanwhile
+// events.go makes the faults, and watch.go, lag.go and meter.go observe the cluster.
 package bench
 
 import (
@@ -82,7 +87,7 @@ func newRun(c Config) *run {
 func Load(ctx context.Context, c Config) error { return newRun(c).load(ctx) }
 
 // Run loads whatever data is missing, runs the phases, undoes any fault that is left, and audits the
-// data. Wrong answers are in the results; an error means that there are none.
+// data. Wrong answers are reported in the results. An error means that there are no results.
 func Run(ctx context.Context, c Config) (*results.Raw, error) {
 	r := newRun(c)
 	if err := r.load(ctx); err != nil {
@@ -154,9 +159,9 @@ func (r *run) drive(ctx context.Context, plans []*plan) error {
 
 // setClock fixes the start of the first phase.
 func (r *run) setClock() error {
-	const warning = 300 * time.Millisecond // for the first samples of status and usage
+	const headStart = 300 * time.Millisecond // for the first samples of status and usage
 	now := time.Now()
-	r.raw.Started = cmp.Or(r.StartAt, now.Add(warning))
+	r.raw.Started = cmp.Or(r.StartAt, now.Add(headStart))
 	wait := r.raw.Started.Sub(now)
 	if wait < 0 {
 		return fmt.Errorf("the data was ready %v after the time to start; it is loaded now, so run again", -wait.Round(time.Millisecond))
@@ -170,10 +175,4 @@ func (r *run) now() time.Duration { return time.Since(r.zero) }
 // sleepUntil reports whether that time of the run came before the context ended.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return clock.Sleep(ctx, at-r.now())
-}
-
-func (r *run) say(format string, args ...any) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	fmt.Fprintf(r.Progress, format+"\n", args...)
 }

@@ -40,7 +40,7 @@ func (s *sending) answered(result client.Result) {
 		if s.timed {
 			s.record(series, conditionFailed, "")
 		}
-		s.end(func() { w.condemned = true })
+		s.end(func() { w.conditionFailed = true })
 		return
 	}
 	s.inDoubt = s.inDoubt || refusal.OutcomeUnknown
@@ -48,13 +48,14 @@ func (s *sending) answered(result client.Result) {
 		s.dispatch()
 		return
 	}
+	mayPass := refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL
 	if s.timed {
 		s.refuse(series, refusal)
-	} else if !refusal.Code.Passing() && refusal.Code != pb.Code_CODE_DISK_FULL {
+	} else if !mayPass {
 		s.run.wrong(s.tenant, "a repeat of write %d was refused: %v", w.Serial, refusal)
 	}
 	s.timed = false
-	if s.inDoubt && (refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL) {
+	if s.inDoubt && mayPass {
 		s.settleLater()
 	} else {
 		s.end(func() {})
@@ -105,7 +106,7 @@ func (s *sending) end(note func()) {
 	w.sendings--
 	again := w.sendings > 0 && !w.repeatAtOnce
 	if w.sendings == 0 {
-		if w.condemned && !w.acknowledged {
+		if w.conditionFailed && !w.acknowledged {
 			t.order.ConditionFailed(&w.Write)
 		}
 		t.order.End(&w.Write)

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +24,10 @@ type regionWatch struct {
 	down atomic.Bool
 	// stopped says that this generator killed or paused it, and has not undone that.
 	stopped atomic.Bool
-	// parted means that it cannot forward writes, and behind that it lags by more than a read waits.
-	parted, behind atomic.Bool
+	// parted says that it cannot forward writes to the other region.
+	parted atomic.Bool
+	// behind says that it lags by longer than a read with a token waits.
+	behind atomic.Bool
 }
 
 // avoidDown returns the region that a buyer of the given one goes to.
@@ -80,18 +81,4 @@ func (r *run) keep(region pb.Region, s *pb.StatusResponse) {
 		At: r.now().Round(time.Millisecond).Seconds(), Region: region.Name(), State: s.GetState(), Deposed: s.GetDeposed().Name(), Alone: alone(s),
 		LinkUp: s.GetLink().GetUp(), LagSeconds: s.GetLink().GetLagSeconds(), Backlog: s.GetLink().GetBacklogEvents(),
 	})
-}
-
-func (r *run) describeRegions() string {
-	describe := func(region pb.Region) string {
-		s := r.regions[region].status.Load()
-		switch {
-		case s == nil:
-			return region.Name() + " silent"
-		case s.State != "serving":
-			return region.Name() + " " + s.State
-		}
-		return fmt.Sprintf("%s lag %.2f s backlog %d", region.Name(), s.Link.GetLagSeconds(), s.Link.GetBacklogEvents())
-	}
-	return describe(pb.East) + ", " + describe(pb.West)
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/bench/oracle"
+	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,9 +22,9 @@ type write struct {
 	repeatAtOnce bool
 
 	// Under the tenant's lock.
-	sendings     int // not yet ended
-	acknowledged bool
-	condemned    bool // its condition failed
+	sendings        int // not yet ended
+	acknowledged    bool
+	conditionFailed bool
 }
 
 // bulkyBytes of documents take long enough to make that they would hold up a pacer's next arrivals.
@@ -98,6 +100,18 @@ func (r *run) compose(t *tenant, w *write, etag string, random *rand.Rand) {
 		commit.Ops[0].IfMatch, commit.Ops[0].IfAbsent = etag, w.If.Version == oracle.Absent
 	}
 	w.request = &pb.Request{Body: &pb.Request_Commit{Commit: commit}}
+}
+
+// puts makes a new document for each key, smaller than drawn only if the commit would be too large.
+func puts(t *tenant, keys []uint32, stamp oracle.Stamp, sizes workload.Sizes, random *rand.Rand) []*pb.Op {
+	ops := make([]*pb.Op, len(keys))
+	room := limits.CommitBytes - len(keys)*oracle.SmallestDocument
+	for i, key := range keys {
+		doc := oracle.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
+		room -= len(doc) - oracle.SmallestDocument
+		ops[i] = &pb.Op{Key: oracle.KeyName(key), Value: doc}
+	}
+	return ops
 }
 
 // keyPrefix starts the idempotency keys of a tenant's writes in this run. The serial ends them.

@@ -36,7 +36,7 @@ func (r *Raw) Plot() []byte {
 			{"measured p99, by time of the write", blue, r.p99s(Lag)}}},
 		{"Backlog (events)", false, []line{{"east", pink, r.reported("east", backlog)}, {"west", orange, r.reported("west", backlog)}}},
 		{"Operations a second", false, []line{
-			{"refused", orange, r.rates(Second.refused)},
+			{"refused", orange, r.rates(Second.Refused)},
 			{"reads", green, r.rates(func(s Second) uint64 { return s.Reads })},
 			{"writes", blue, r.rates(func(s Second) uint64 { return s.Writes })}}},
 	}
@@ -51,13 +51,6 @@ func (r *Raw) Plot() []byte {
 	}
 	c.add(`<text x="%d" y="%d" text-anchor="middle">seconds</text></svg>`, (plotLeft+plotRight)/2, bottom+36)
 	return c.Bytes()
-}
-
-func (s Second) refused() (n uint64) {
-	for _, refusals := range s.Refusals {
-		n += refusals.Count
-	}
-	return n
 }
 
 func (r *Raw) p99s(series Series) []float64 {

@@ -135,6 +135,14 @@ func (s *Second) Refuse(r Refusals) {
 	s.Refusals = append(s.Refusals, r)
 }
 
+// Refused counts the second's refusals.
+func (s Second) Refused() (n uint64) {
+	for _, refusals := range s.Refusals {
+		n += refusals.Count
+	}
+	return n
+}
+
 // AddLatency adds to one of the second's series.
 func (s *Second) AddLatency(series Series, t Tally) {
 	if s.Latency == nil {

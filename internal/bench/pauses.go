@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/bench/results"
+	"tidewell.dev/homeport/internal/system/clock"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Most tenants write too seldom to show their pause in a move, so up to mostWatched of those
+// that move are written to every pulseGap until they have.
+const (
+	mostWatched = 100
+	pulseGap    = 25 * time.Millisecond
+)
+
+// watchPauses starts pulsing some of the named tenants. The function that it returns ends that.
+func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) func() results.Tally {
+	mine := map[string]*tenant{}
+	for _, t := range r.tenants {
+		mine[t.name] = t
+	}
+	var pulsing sync.WaitGroup
+	over, end := context.WithCancel(ctx)
+	pauses := make(chan time.Duration, mostWatched)
+	watched := 0
+	for _, name := range names {
+		if t := mine[name]; t != nil && watched < mostWatched {
+			watched++
+			pulsing.Go(func() { r.pulse(ctx, over, t, to, pauses) })
+		}
+	}
+	clock.Sleep(ctx, 4*pulseGap) // for a first write under the old owner
+	return func() results.Tally {
+		end()
+		pulsing.Wait()
+		close(pauses)
+		h := results.NewHistogram()
+		for pause := range pauses {
+			h.Record(pause)
+		}
+		return h.Tally()
+	}
+}
+
+// pulse writes to a tenant in its old region until the new owner answers, and sends the time since
+// the old one last did. That is the pause as a buyer sees it, with up to a pulseGap more.
+func (r *run) pulse(ctx, over context.Context, t *tenant, to pb.Region, pauses chan<- time.Duration) {
+	random := rand.New(rand.NewPCG(uint64(r.id), t.seal))
+	for last, final := r.now(), false; !final; clock.Sleep(ctx, pulseGap) {
+		final = over.Err() != nil
+		w := &write{sendings: 1}
+		t.mu.Lock()
+		w.Keys = []uint32{t.key(0, 1, random)}
+		t.begin(w)
+		t.mu.Unlock()
+		r.compose(t, w, "", random)
+		s := &sending{operation: operation{run: r, tenant: t, intended: r.now(), region: to.Other()}, write: w}
+		answered := make(chan *pb.CommitResponse, 1)
+		s.send(w.request, false, func(result client.Result) {
+			s.answered(result)
+			answered <- result.Response.GetCommit()
+		})
+		ack := <-answered
+		if ack == nil {
+			continue
+		}
+		if ownerOf(ack.Epoch) == to {
+			pauses <- r.now() - last
+			return
+		}
+		last = r.now()
+	}
+}
