@@ -16,18 +16,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// tenantsAtOnce are read or written side by side, and so are in memory together.
-const tenantsAtOnce = 32
-
-// Cluster is where tenants come from or go to.
-type Cluster struct {
-	Client *client.Client
-	// Regions are those that may be asked.
-	Regions []pb.Region
-	// Progress is given the totals as they grow.
-	Progress func(Totals)
-}
-
 // source is a tenant, and the region that has most of it.
 type source struct {
 	tenant *pb.Tenant
@@ -129,14 +117,4 @@ func describe(ctx context.Context, region *client.Client, names []string) (tenan
 		}
 	}
 	return tenants, nil
-}
-
-// send reports false if the context ended first.
-func send[T any](ctx context.Context, to chan<- T, value T) bool {
-	select {
-	case to <- value:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -1,15 +1,3 @@
-// Package archive moves tenants between a cluster and files: export and import, backup and restore.
-//
-// All four are ordinary clients. A restore or an import is new writes, under each tenant's present
-// epoch, which replicate like any others; nothing of ownership is ever put back.
-//
-// The format is JSON lines: a tenant's own line, then one for each of its records.
-//
-//	{"tenant":"acme","home":"east","epoch":3,"seq":42}
-//	{"tenant":"acme","key":"order-1","value":{"crates": 12}}
-//
-// Documents keep their exact bytes. One that a line cannot hold as it is, because it has a line break
-// or space around it, is given as a string, in "text" instead of "value".
 package archive
 
 import (
@@ -22,7 +10,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sync"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/operate/snapshot"
@@ -116,27 +103,4 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 			yield(nil, fmt.Errorf("line %d: %w", number, err))
 		}
 	}
-}
-
-// Totals counts what has been done.
-type Totals struct {
-	Tenants int `json:"tenants"`
-	// Records were read from the cluster, or written to it.
-	Records int `json:"records"`
-	// Deleted is of a restore.
-	Deleted int `json:"deleted,omitempty"`
-}
-
-// counter adds up totals from many goroutines, and reports each sum.
-type counter struct {
-	mu       sync.Mutex
-	totals   Totals
-	progress func(Totals)
-}
-
-func (c *counter) add(more Totals) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.totals = Totals{c.totals.Tenants + more.Tenants, c.totals.Records + more.Records, c.totals.Deleted + more.Deleted}
-	c.progress(c.totals)
 }

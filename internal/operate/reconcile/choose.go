@@ -46,7 +46,11 @@ func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.Stran
 		}
 		for _, tenant := range tenants {
 			for w, err := range c.Stranded(ctx, tenant, f.State) {
-				if (err != nil || f.admits(w)) && !yield(w, err) || err != nil {
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if f.admits(w) && !yield(w, nil) {
 					return
 				}
 			}

@@ -59,7 +59,8 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 			// Either region would do, but the other would add a round trip to each write in turn.
 			known, _ := cluster.Tenant(inner, tenant)
 			for _, id := range ids {
-				w, err := resolve(inner, cluster, known.GetOwner(), &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay})
+				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay}
+				w, err := resolve(inner, cluster, known.GetOwner(), request)
 				if err != nil && !aboutTheWrite(err) {
 					return fmt.Errorf("stopped at tenant %s: %w", tenant, err)
 				}
@@ -81,7 +82,10 @@ func resolve(ctx context.Context, cluster *client.Client, owner pb.Region, reque
 		return nil, err
 	}
 	ended := make(chan client.Result, 1)
-	cluster.Send(client.Call{Request: &pb.Request{Body: &pb.Request_Resolve{Resolve: request}}, Prefer: owner, Done: func(r client.Result) { ended <- r }})
+	cluster.Send(client.Call{
+		Request: &pb.Request{Body: &pb.Request_Resolve{Resolve: request}}, Prefer: owner,
+		Done: func(r client.Result) { ended <- r },
+	})
 	result := <-ended
 	if result.Err != nil {
 		return nil, result.Err

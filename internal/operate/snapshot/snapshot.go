@@ -94,7 +94,8 @@ func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (*Snapshot, error)
 }
 
 // pages lists the records. The snapshot has the first page's point, and last is the last page's.
-func (r *Reader) pages(ctx context.Context, tenant, after string, untilWritten bool) (s *Snapshot, last Point, _ error) {
+// With stopIfWritten it gives up at the first page that shows a later write.
+func (r *Reader) pages(ctx context.Context, tenant, after string, stopIfWritten bool) (s *Snapshot, last Point, _ error) {
 	request := &pb.ListRequest{Tenant: tenant, After: after, Limit: limits.PageItems}
 	for {
 		page, err := r.client.List(ctx, request)
@@ -108,7 +109,7 @@ func (r *Reader) pages(ctx context.Context, tenant, after string, untilWritten b
 		for _, record := range page.Items {
 			s.Records[record.Key] = record.Value
 		}
-		if page.Next == "" || untilWritten && last.Seq != s.Seq {
+		if page.Next == "" || stopIfWritten && last.Seq != s.Seq {
 			return s, last, nil
 		}
 		// With the token, no page is older than the one before, and a takeover that undid that one shows.
@@ -127,12 +128,15 @@ func (r *Reader) Advance(ctx context.Context, s *Snapshot, to Point) error {
 	if from.Origin != end.Origin {
 		return ErrBroken
 	}
-	request := &pb.ReadLogRequest{Origin: end.Origin, Shard: pb.ShardOf(s.Tenant, r.shards), After: &from.Offset, Limit: limits.PageItems, WaitMs: 5000}
+	request := &pb.ReadLogRequest{
+		Origin: end.Origin, Shard: pb.ShardOf(s.Tenant, r.shards), After: &from.Offset, Limit: limits.PageItems, WaitMs: 5000,
+	}
 	for *request.After < end.Offset {
 		page, err := r.client.ReadLog(ctx, request)
 		if errors.Is(err, client.ErrTrimmed) || err == nil && len(page.Items) == 0 {
 			return ErrBroken
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		for _, e := range page.Items {

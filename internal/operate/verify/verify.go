@@ -128,14 +128,14 @@ func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
 func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair, error) {
 	var east, west *pb.DigestResponse
 	var scanning errgroup.Group
-	for r, digest := range map[region]**pb.DigestResponse{c.east: &east, c.west: &west} {
-		scanning.Go(func() (err error) {
-			if *digest, err = r.client.Digest(ctx, &pb.DigestRequest{Shard: &shard}); err != nil {
-				return fmt.Errorf("%s, shard %d: %w", r.name, shard, err)
-			}
-			return nil
-		})
-	}
+	scanning.Go(func() (err error) {
+		east, err = c.east.digest(ctx, shard)
+		return err
+	})
+	scanning.Go(func() (err error) {
+		west, err = c.west.digest(ctx, shard)
+		return err
+	})
 	if err := scanning.Wait(); err != nil {
 		return nil, err
 	}
@@ -147,4 +147,12 @@ func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair
 		pairs[d.Tenant.Name] = pair{pairs[d.Tenant.Name].east, d}
 	}
 	return pairs, nil
+}
+
+func (r region) digest(ctx context.Context, shard uint32) (*pb.DigestResponse, error) {
+	digest, err := r.client.Digest(ctx, &pb.DigestRequest{Shard: &shard})
+	if err != nil {
+		return nil, fmt.Errorf("%s, shard %d: %w", r.name, shard, err)
+	}
+	return digest, nil
 }

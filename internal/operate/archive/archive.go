@@ -1,0 +1,66 @@
+// Package archive moves tenants between a cluster and files: export and import, backup and restore.
+//
+// All four are ordinary clients. A restore or an import is new writes, under each tenant's present
+// epoch, which replicate like any others; nothing of ownership is ever put back.
+//
+// The format is JSON lines: a tenant's own line, then one for each of its records.
+//
+//	{"tenant":"acme","home":"east","epoch":3,"seq":42}
+//	{"tenant":"acme","key":"order-1","value":{"crates": 12}}
+//
+// Documents keep their exact bytes. One that a line cannot hold as it is, because it has a line break
+// or space around it, is given as a string, in "text" instead of "value".
+package archive
+
+import (
+	"context"
+	"sync"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tenantsAtOnce are read or written side by side, and so are in memory together.
+const tenantsAtOnce = 32
+
+// Cluster is where tenants come from or go to.
+type Cluster struct {
+	Client *client.Client
+	// Regions are those that may be asked.
+	Regions []pb.Region
+	// Progress is given the totals as they grow.
+	Progress func(Totals)
+}
+
+// Totals counts what has been done.
+type Totals struct {
+	Tenants int `json:"tenants"`
+	// Records were read from the cluster, or written to it.
+	Records int `json:"records"`
+	// Deleted counts the records that a restore removed.
+	Deleted int `json:"deleted,omitempty"`
+}
+
+// counter adds up totals from many goroutines, and reports each sum.
+type counter struct {
+	mu       sync.Mutex
+	totals   Totals
+	progress func(Totals)
+}
+
+func (c *counter) add(more Totals) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.totals = Totals{c.totals.Tenants + more.Tenants, c.totals.Records + more.Records, c.totals.Deleted + more.Deleted}
+	c.progress(c.totals)
+}
+
+// send reports false if the context ended first.
+func send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
