@@ -40,7 +40,7 @@ func (c *Client) ChangeNode(ctx context.Context, request *pb.ChangeNodeRequest) 
 	return err
 }
 
-// CreateCredential is PutCredential with a new random secret. The secret is returned even with an
+// CreateCredential is [Client.PutCredential] with a new random secret. The secret is returned even with an
 // error, since the credential may exist all the same.
 func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string) (secret string, err error) {
 	secret = "hp_" + rand.Text()

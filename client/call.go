@@ -49,6 +49,10 @@ type Result struct {
 }
 
 // call is a Call under way. At any moment it belongs to one node, one timer or one goroutine.
+//
+// For each attempt it asks its region for a node (region.go), waits in that node's queue for the next
+// batch (timetable.go), and is sent (stream.go). If it is refused, or the node falls silent
+// (health.go), retry.go decides whether, when and where it tries again.
 type call struct {
 	cluster *cluster
 	done    func(Result)

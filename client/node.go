@@ -10,29 +10,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A node's silence is counted in ticks and not read from a clock, so that a pause of this process
-// does not make every node look dead. A node answers a ping at once, however long its calls take.
-const (
-	tick         = 25 * time.Millisecond
-	ticksToPing  = 3
-	ticksToAvoid = 12
-	// ticksToRetry doubles every few attempts, or a large write over a slow link would never arrive.
-	ticksToRetry  = 20
-	ticksToRedial = 400
-)
-
 // What may be under way to one node. More is refused as overloaded.
 const (
 	mostCalls = 1 << 16
 	mostBytes = 256 << 20
-)
-
-type health int32
-
-const (
-	answering health = iota // or not yet tried
-	silent
-	broken
 )
 
 // node is the calls under way to one node. Its connection is made when first needed.
@@ -42,17 +23,17 @@ type node struct {
 	wake    chan struct{} // there is something to send
 
 	// For choosing a node without a lock.
-	owed     atomic.Int32
+	owed     atomic.Int32 // calls that are queued or sent
 	speed    speed
 	boarding atomic.Bool              // a batch is waiting to leave
-	reads    timetable                // shared with the other copies of its shards, if its address is their first
+	reads    timetable                // also for the other copies of its shards, if it has the lowest address of them
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
 	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
 
 	mu      sync.Mutex
 	queue   []*call
 	due     time.Duration // when the queue leaves
-	writing bool          // it has a write in it
+	writing bool          // the queue has a write in it
 	writes  timetable
 	sent    map[uint64]*call
 	bytes   int
@@ -65,16 +46,6 @@ type node struct {
 
 func newNode(r *region, address string) *node {
 	return &node{region: r, address: address, wake: make(chan struct{}, 1), sent: map[uint64]*call{}}
-}
-
-func (n *node) health() health {
-	switch {
-	case n.broke.Load() != nil:
-		return broken
-	case n.quiet.Load() >= ticksToAvoid:
-		return silent
-	}
-	return answering
 }
 
 func (n *node) enqueue(k *call) {
@@ -135,65 +106,6 @@ func (n *node) heard(responses []*pb.Response) {
 			k.answered(responses[i])
 		}
 	}
-}
-
-// sweep runs once a tick: it probes a quiet node, and takes back the calls that should wait no longer.
-func (n *node) sweep(now time.Time) {
-	n.speed.fade()
-	if n.owed.Load() == 0 && n.quiet.Load() == 0 {
-		return
-	}
-	quiet := int(n.quiet.Add(1))
-	n.mu.Lock()
-	switch {
-	case quiet == ticksToPing:
-		n.ping = true
-		n.signal()
-	case quiet%ticksToRedial == 0 && n.hangUp != nil:
-		n.hangUp()
-	}
-	n.mu.Unlock()
-	if quiet == ticksToAvoid {
-		// It may be the whole region. Better to find out now than by one lost call a node.
-		for _, other := range n.region.routes.Load().nodes {
-			other.probe()
-		}
-	}
-	n.takeBack(func(k *call, sent bool) bool {
-		if now.After(k.deadline) || k.abandoned.Load() {
-			return true
-		}
-		if !sent {
-			return quiet >= k.patience() && k.betterOffElsewhere(n)
-		}
-		return !k.once && k.traits.repeatable && quiet >= k.patience()<<min((k.attempts-1)/attemptsPerRegion, 4)
-	}, func() *pb.Error {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)
-	})
-}
-
-// patience is the ticks of silence that a call sits through. Any copy serves a tenant's read, whereas
-// a write gains little by leaving before there is a new leader.
-func (k *call) patience() int {
-	if k.tenant != "" && !k.traits.writes {
-		return ticksToAvoid
-	}
-	return ticksToRetry
-}
-
-// probe starts to count the silence of a node that is connected, even if it owes nothing.
-func (n *node) probe() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.stop != nil {
-		n.quiet.CompareAndSwap(0, 1)
-	}
-}
-
-// betterOffElsewhere reports whether a node other than n is answering.
-func (k *call) betterOffElsewhere(n *node) bool {
-	other := k.elsewhere()
-	return lessBusy(k.region.routes.Load().nodes, n, answering) != nil || other != nil && other.choose(k, answering) != nil
 }
 
 // takeBack fails the present attempt of the chosen calls. Those that were sent may have been applied.

@@ -6,19 +6,20 @@ import (
 )
 
 // A packet costs a node far more than a request in it does, so a busy client sends batches to a
-// timetable. A write can only go to the leader. A read can go to any copy, so it
-// boards whichever batch is about to leave for one of them, and the copies share one timetable.
+// timetable. A write can only go to the leader. A read can go to any copy, so it boards whichever
+// batch is about to leave for one of them, and the copies share one timetable.
 const (
 	usualGap = 2 * time.Millisecond
-	// The gap between reads widens as their answers slow down, since the node is then short of what packets cost.
+	// The gap between reads widens as their answers slow down: the node is then short of CPU, and fewer packets save some.
 	widestGap = 3 * time.Millisecond
 	// So many batches may leave ahead of time, so that a client that is seldom busy never waits.
 	spareBatches = 3
 )
 
-var start = time.Now()
+var programStart = time.Now()
 
-func clock() time.Duration { return time.Since(start) }
+// clock is a monotonic time that fits in an atomic integer.
+func clock() time.Duration { return time.Since(programStart) }
 
 // timetable spaces batches out. It holds when the next would leave if none had left ahead of time.
 type timetable struct{ next atomic.Int64 }
@@ -69,6 +70,7 @@ func (n *node) alone(copies []*node) bool {
 	return owed <= 1
 }
 
+// firstOf returns the copy that keeps the timetable of reads for them all: the one with the lowest address.
 func (n *node) firstOf(copies []*node) *node {
 	for _, other := range copies {
 		if other.address < n.address {

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A node's silence is counted in ticks and not read from a clock, so that a pause of this process
+// does not make every node look dead. A node answers a ping at once, however long its calls take.
+const (
+	tick        = 25 * time.Millisecond
+	ticksToPing = 3
+	// After ticksToAvoid new calls go to other nodes, and reads that wait are taken back.
+	ticksToAvoid = 12
+	// After ticksToRetry the other calls are taken back too. That doubles every few attempts, or a
+	// large write over a slow link would never arrive.
+	ticksToRetry  = 20
+	ticksToRedial = 400
+)
+
+// health is how a node seems, from the best to the worst.
+type health int32
+
+const (
+	answering health = iota // or not yet tried
+	silent                  // it has owed an answer for ticksToAvoid
+	broken                  // there is no connection to it
+)
+
+func (n *node) health() health {
+	switch {
+	case n.broke.Load() != nil:
+		return broken
+	case n.quiet.Load() >= ticksToAvoid:
+		return silent
+	}
+	return answering
+}
+
+// sweep runs once a tick: it probes a quiet node, and takes back the calls that should wait no longer.
+func (n *node) sweep(now time.Time) {
+	n.speed.fade()
+	if n.owed.Load() == 0 && n.quiet.Load() == 0 {
+		return
+	}
+	quiet := int(n.quiet.Add(1))
+	n.mu.Lock()
+	switch {
+	case quiet == ticksToPing:
+		n.ping = true
+		n.signal()
+	case quiet%ticksToRedial == 0 && n.hangUp != nil:
+		n.hangUp()
+	}
+	n.mu.Unlock()
+	if quiet == ticksToAvoid {
+		// It may be the whole region. Better to find out now than by one lost call a node.
+		for _, other := range n.region.routes.Load().nodes {
+			other.probe()
+		}
+	}
+	n.takeBack(func(k *call, sent bool) bool {
+		if now.After(k.deadline) || k.abandoned.Load() {
+			return true
+		}
+		if !sent {
+			return quiet >= k.patience() && k.betterOffElsewhere(n)
+		}
+		return !k.once && k.traits.repeatable && quiet >= k.patience()<<min((k.attempts-1)/attemptsPerRegion, 4)
+	}, func() *pb.Error {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)
+	})
+}
+
+// patience is the ticks of silence that a call sits through. Any copy serves a tenant's read, whereas
+// a write gains little by leaving before there is a new leader.
+func (k *call) patience() int {
+	if k.tenant != "" && !k.traits.writes {
+		return ticksToAvoid
+	}
+	return ticksToRetry
+}
+
+// probe starts to count the silence of a node that is connected, even if it owes nothing.
+func (n *node) probe() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stop != nil {
+		n.quiet.CompareAndSwap(0, 1)
+	}
+}
+
+// betterOffElsewhere reports whether a node other than n is answering.
+func (k *call) betterOffElsewhere(n *node) bool {
+	other := k.elsewhere()
+	return lessBusy(k.region.routes.Load().nodes, n, answering) != nil || other != nil && other.choose(k, answering) != nil
+}
