@@ -8,6 +8,10 @@
 // writes that survived, by sequence number) and branches (writes that were stranded or lost).
 // Every answer in the history must then be true of some point on the trunk or on a branch.
 //
+// Start at Check, in check.go; report.go lists the rules. observe.go takes the final observations;
+// order.go, branches.go and intent.go work out each tenant's writes; and allowances.go says which
+// faults excuse what. Package market makes the requests, and package recorder sends them.
+//
 // A history must hold every write to the tenants that it mentions, from their creation on. The
 // checks are sharpest when no two writes put the same document.
 package history

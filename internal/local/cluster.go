@@ -105,7 +105,10 @@ func (c *Cluster) save(s *state) error {
 	if err != nil {
 		return err
 	}
-	layout := clusterfile.Layout{Token: token, Regions: map[string][]clusterfile.Node{}, Link: &clusterfile.Node{Name: linkName, PID: c.lastPID(linkName)}}
+	layout := clusterfile.Layout{
+		Token: token, Regions: map[string][]clusterfile.Node{},
+		Link: &clusterfile.Node{Name: linkName, PID: c.lastPID(linkName)},
+	}
 	if s.TLS {
 		layout.CA = c.path("certs", certs.AuthorityFile)
 	}

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -69,7 +70,7 @@ func (s *state) find(target string) ([]member, error) {
 	case len(found) > 0:
 		return found, nil
 	case target == witness:
-		return nil, fmt.Errorf("this cluster has no witness")
+		return nil, errors.New("this cluster has no witness")
 	}
 	return nil, fmt.Errorf("%q is not in this cluster: name a node such as east-0, a region, or the witness", target)
 }

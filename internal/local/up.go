@@ -62,7 +62,7 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		}
 	}
 	err = c.locked(func() error { return c.launchAll(o) })
-	if c.tether == nil {
+	if c.tether == nil { // nothing was launched, and what runs here is not ours to stop
 		return nil, err
 	}
 	if err == nil {

@@ -62,7 +62,8 @@ func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
 	// the square of the region, so only the few that hold the directory do.
 	if g.vitals != nil && slices.ContainsFunc(g.vitals.Copies, func(c replica.CopyReport) bool { return c.ID == replica.DirectoryGroup }) {
 		g.status = await(func(answer func(*pb.Response)) {
-			g.core.Submit("metrics", []*pb.Request{{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}}, answer)
+			request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+			g.core.Submit("metrics", []*pb.Request{request}, func(response *pb.Response) { answer(response.CloneVT()) })
 		}).GetStatus()
 	}
 	g.asked = time.Now()

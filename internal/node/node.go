@@ -114,7 +114,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	})
 }
 
-// debt is the store's. A node that is starting has no clients to yield to.
+// debt says how far the store's compactions are behind, which decides how much they yield to clients.
+// A node that is starting has no clients, so they run flat out.
 func (n *node) debt() int {
 	if running := n.core.Load(); running != nil && running.Ready() {
 		return running.Pressure().Debt
@@ -137,7 +138,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 		TLS: n.forClients(), Registry: n.registry, Log: n.log,
 	})
 	n.traffic.server.Store(server)
-	go threads.Govern(ctx) // only now, since the parts have sized themselves by the most there may be
+	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers
 
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()
