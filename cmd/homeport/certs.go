@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,10 +14,15 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
+var sites = [...]machine.Site{machine.East, machine.West, machine.Witness}
+
+type certsFlags struct {
+	dir, cluster string
+	holders      [len(sites)][]string // of each site, as NAME=HOST[,HOST...]
+}
+
 func certsCommand() *cobra.Command {
-	var dir, cluster string
-	sites := []machine.Site{machine.East, machine.West, machine.Witness}
-	holders := make([][]string, len(sites))
+	var f certsFlags
 	command := &cobra.Command{
 		Use:   "certs",
 		Short: "Make a cluster's certificates and its first admin token",
@@ -31,39 +37,41 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
     --witness witness=10.0.3.10
   homeport certs --dir certs --cluster tidewell --east east-3=10.0.1.13,east.example.com`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if len(holders[0])+len(holders[1])+len(holders[2]) == 0 {
-				return errors.New("name a process with --east, --west or --witness")
-			}
-			if issued := clusterOf(dir); issued != "" && issued != cluster && !command.Flags().Changed("cluster") {
-				return fmt.Errorf("the certificates in %s are not of the default cluster; add --cluster %s", dir, issued)
-			}
-			authority, err := certs.OpenAuthority(dir)
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	command.Flags().StringVar(&f.dir, "dir", "certs", "the folder of the set")
+	command.Flags().StringVar(&f.cluster, "cluster", "homeport", "the cluster's name")
+	for i, site := range sites {
+		command.Flags().StringArrayVar(&f.holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
+	}
+	return command
+}
+
+func (f *certsFlags) run(command *cobra.Command) error {
+	if len(slices.Concat(f.holders[:]...)) == 0 {
+		return errors.New("name a process with --east, --west or --witness")
+	}
+	if issued := clusterOf(f.dir); issued != "" && issued != f.cluster && !command.Flags().Changed("cluster") {
+		return fmt.Errorf("the certificates in %s are not of the default cluster; add --cluster %s", f.dir, issued)
+	}
+	authority, err := certs.OpenAuthority(f.dir)
+	if err != nil {
+		return err
+	}
+	for i, site := range sites {
+		for _, holder := range f.holders[i] {
+			name, hosts, _ := strings.Cut(holder, "=")
+			id := certs.Identity{Cluster: f.cluster, Site: site, Name: name}
+			folder, err := authority.Issue(id, strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' })...)
 			if err != nil {
 				return err
 			}
-			for i, site := range sites {
-				for _, holder := range holders[i] {
-					name, hosts, _ := strings.Cut(holder, "=")
-					id := certs.Identity{Cluster: cluster, Site: site, Name: name}
-					folder, err := authority.Issue(id, strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' })...)
-					if err != nil {
-						return err
-					}
-					fmt.Fprintf(command.OutOrStdout(), "%s\t%s\n", folder, id)
-				}
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Clients trust %s. The admin token is in %s.\n",
-				filepath.Join(dir, certs.AuthorityFile), filepath.Join(dir, certs.TokenFile))
-			return nil
-		},
+			fmt.Fprintf(command.OutOrStdout(), "%s\t%s\n", folder, id)
+		}
 	}
-	command.Flags().StringVar(&dir, "dir", "certs", "the folder of the set")
-	command.Flags().StringVar(&cluster, "cluster", "homeport", "the cluster's name")
-	for i, site := range sites {
-		command.Flags().StringArrayVar(&holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
-	}
-	return command
+	fmt.Fprintf(command.OutOrStdout(), "Clients trust %s. The admin token is in %s.\n",
+		filepath.Join(f.dir, certs.AuthorityFile), filepath.Join(f.dir, certs.TokenFile))
+	return nil
 }
 
 // clusterOf returns the cluster of a certificate in the set, if it has any.

@@ -46,7 +46,8 @@ With the witness's vote a failover is safe whatever the region is doing. Without
 		if operation, err = follow(s, from.Other(), operation, err); err != nil {
 			return err
 		}
-		s.result(operation, "%s has taken over %s. Send all clients there, and do not wipe %s's disks.\nWhen it returns: docs/runbooks/region-back.md",
+		s.result(operation, "%s has taken over %s. Send all clients there, and do not wipe %s's disks.\n"+
+			"When it returns: docs/runbooks/region-back.md",
 			from.Other().Name(), count(plan.Tenants, "tenant"), from.Name())
 		return nil
 	})

@@ -49,7 +49,7 @@ func completeTenants(command *cobra.Command, _ []string, typed string) (names []
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
 	defer s.client.Close()
-	ctx, cancel := context.WithTimeout(s.ctx, brief)
+	ctx, cancel := context.WithTimeout(s.ctx, regionTimeout)
 	defer cancel()
 	for tenant, err := range s.client.Tenants(ctx, 0) {
 		if err == nil && strings.HasPrefix(tenant.Name, typed) {
@@ -85,8 +85,4 @@ func noneEmpty(command *cobra.Command) (err error) {
 		}
 	})
 	return err
-}
-
-func yesFlag(command *cobra.Command) *bool {
-	return command.Flags().BoolP("yes", "y", false, "go ahead without asking")
 }

@@ -1,8 +1,9 @@
 // Command homeport is the whole product: a node, a witness, a cluster on one machine, and the
 // tools that operate them.
 //
-// Each subcommand has a file of its name. Those that act on a running cluster share a session, which
-// asks the regions and prints to a terminal: see remote.
+// Each subcommand has a file of its name, and root.go lists them. Those that act on a running cluster
+// are wrapped by remote, in session.go, which connects them. They share regions.go to ask both
+// regions, and terminal.go, table.go and format.go to print words or JSON.
 package main
 
 import (

@@ -35,14 +35,17 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.StringVar(&c.Data, "data", "", "its data folder")
 	flags.Var(&c.Memory, "memory", "its memory budget; by default half of the machine's, up to 8GiB")
 	flags.IntVar(&c.Shards, "shards", limits.DefaultShards, "the cluster's shards, up to 4,096; the same on every node, for ever")
-	flags.StringSliceVar(&c.Founders, "founders", nil, "the nodes that this region is created with, as NAME=PEER-ADDRESS; the same on all its nodes")
+	flags.StringSliceVar(&c.Founders, "founders", nil,
+		"the nodes that this region is created with, as NAME=PEER-ADDRESS; the same on all its nodes")
 	flags.StringSliceVar(&c.Far, "far", nil, "the peer addresses of a few nodes of the other region")
 	flags.StringVar(&c.Witness, "witness", "", "the witness's peer address; without one, failover is by hand")
 	flags.StringVar(&c.AdminTokenFile, "admin-token-file", "", "a file with a bearer token that is always an admin's")
 	flags.BoolVar(&c.ManualFailover, "manual-failover", false, "take over the other region only on an operator's order")
-	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter, "how long a node may be away before its copies are rebuilt on others")
+	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter,
+		"how long a node may be away before its copies are rebuilt on others")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
-	flags.Var(&c.LogBudget, "log-budget", "the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")
+	flags.Var(&c.LogBudget, "log-budget",
+		"the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")
 	command.AddCommand(memberCommands()...)
 	return command
 }

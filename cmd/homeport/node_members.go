@@ -55,8 +55,8 @@ is given its share of copies and leaders, a few at a time. Nodes added together 
 together, and a region is at its best with a multiple of three.`,
 		Example: "  homeport node add east-3 east-4 east-5\n  homeport node add east-6 --region east --peer 10.0.1.16:7102",
 	}
-	peer := command.Flags().String("peer", "", "the node's peer address, if it is not running yet")
-	return changeCommand(command, peer, func(s *session, _ *client.Client, names []string) error {
+	command.Flags().String("peer", "", "the node's peer address, if it is not running yet")
+	return changeCommand(command, func(s *session, _ *client.Client, names []string) error {
 		for _, name := range names {
 			s.result(changed{name, "added"}, "%s is a member; `homeport node list` shows its copies arriving.", name)
 		}
@@ -73,7 +73,7 @@ if this command is interrupted; "homeport node add" undoes it. A restart needs n
 		Example: "  homeport node drain east-0 && homeport node remove east-0",
 	}
 	noWait := command.Flags().Bool("no-wait", false, "return once the drain has begun")
-	return changeCommand(command, new(""), func(s *session, c *client.Client, names []string) error {
+	return changeCommand(command, func(s *session, c *client.Client, names []string) error {
 		if *noWait {
 			return nil
 		}
@@ -89,16 +89,17 @@ func nodeRemoveCommand() *cobra.Command {
 waiting for --replace-after, and the command waits for that; it goes on if interrupted.`,
 		Example: "  homeport node remove east-0",
 	}
-	return changeCommand(command, new(""), func(s *session, c *client.Client, names []string) error {
+	return changeCommand(command, func(s *session, c *client.Client, names []string) error {
 		return awaitEmpty(s, c, names, "removed")
 	})
 }
 
 // changeCommand makes a command ask for the change that it is named after, for each node, and then follow it.
-func changeCommand(command *cobra.Command, peer *string, follow func(*session, *client.Client, []string) error) *cobra.Command {
+func changeCommand(command *cobra.Command, follow func(*session, *client.Client, []string) error) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	return remote(command, func(s *session, names []string) error {
-		if *peer != "" && len(names) > 1 {
+		peer, _ := command.Flags().GetString("peer") // only add has it
+		if peer != "" && len(names) > 1 {
 			return errors.New("--peer is the address of one node")
 		}
 		region, err := regionOf(s, names[0])
@@ -106,7 +107,8 @@ func changeCommand(command *cobra.Command, peer *string, follow func(*session, *
 			return err
 		}
 		for _, name := range names {
-			if err := s.client.In(region).ChangeNode(s.ctx, &pb.ChangeNodeRequest{Change: command.Name(), Name: name, Peer: *peer}); err != nil {
+			change := &pb.ChangeNodeRequest{Change: command.Name(), Name: name, Peer: peer}
+			if err := s.client.In(region).ChangeNode(s.ctx, change); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}

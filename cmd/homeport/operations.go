@@ -23,7 +23,8 @@ func operationsCommand() *cobra.Command {
 		table := s.table("STARTED", "REGION", "ID", "KIND", "STATE", "TENANTS", "DETAIL")
 		for _, item := range inTimeOrder(answers, (*pb.Operation).GetStartedUnixMs) {
 			o := item.value
-			table.row(ofRegion(item.region, o), moment(o.StartedUnixMs), item.region, o.Id, o.Kind, o.State, number(o.Done)+" of "+number(o.Total), o.Detail)
+			table.row(ofRegion(item.region, o), moment(o.StartedUnixMs), item.region,
+				o.Id, o.Kind, o.State, number(o.Done)+" of "+number(o.Total), o.Detail)
 		}
 		return table.end("There have been no operations.", failures(answers))
 	})

@@ -48,7 +48,8 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 	flags.DurationVar(&r.recovery, "recovery", 3*time.Minute, "how long the cluster then has to recover")
 	flags.IntVar(&r.load.Rate, "rate", 500, "requests a second")
 	flags.IntVar(&r.load.Tenants, "tenants", 64, "tenants to start with")
-	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil, "regions in which you will destroy most copies of a shard; reported losses there are then allowed")
+	flags.StringSliceVar(&r.lostDisks, "lost-disks", nil,
+		"regions in which you will destroy most copies of a shard; reported losses there are then allowed")
 	flags.BoolVar(&r.falseWord, "false-word", false, "you will confirm a live region down, so P2 is not promised")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command

@@ -21,7 +21,7 @@ type answer[T any] struct {
 
 // askEach asks the regions side by side and briefly, so that a dead one does not hide the other.
 func askEach[T any](s *session, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
-	ctx, cancel := context.WithTimeout(s.ctx, brief)
+	ctx, cancel := context.WithTimeout(s.ctx, regionTimeout)
 	defer cancel()
 	answers := make([]answer[T], len(s.regions))
 	var asking sync.WaitGroup

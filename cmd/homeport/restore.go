@@ -14,6 +14,13 @@ import (
 	"tidewell.dev/homeport/internal/operate/archive"
 )
 
+type restoreFlags struct {
+	tenants []string
+	as      string
+	dryRun  bool
+	yes     *bool
+}
+
 func restoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
@@ -29,42 +36,45 @@ few records back, restore the tenant under another name with --as, and copy them
   homeport restore monday.backup --tenant acme --as acme.monday`,
 		Args: cobra.ExactArgs(1),
 	}
-	var tenants []string
-	tenantsFlag(command, &tenants)
-	as := command.Flags().String("as", "", "restore the one tenant under this `name`")
-	dryRun := command.Flags().Bool("dry-run", false, "check the file, say what would happen, and change nothing")
-	yes := yesFlag(command)
-	return remote(command, func(s *session, args []string) error {
-		file, err := os.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		s.note("Checking %s.", args[0])
-		backup, err := archive.Check(file)
-		if err != nil {
-			return fmt.Errorf("nothing was changed: %w", err)
-		}
-		targets, planned, err := chooseTargets(backup, tenants, *as)
-		if err != nil {
-			return err
-		}
-		plan := describeRestore(backup, targets, planned)
-		if *dryRun {
-			s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
-			return nil
-		}
-		s.note("%s", plan)
-		if err := s.confirm(*yes, "restore"); err != nil {
-			return err
-		}
-		totals, err := s.archive().Restore(s.ctx, backup, targets)
-		if err != nil {
-			return fmt.Errorf("the restore stopped after %s; run it again to finish it: %w", count(totals.Tenants, "tenant"), err)
-		}
-		s.result(totals, "Restored %s: %s put, %s deleted.", count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
+	var f restoreFlags
+	tenantsFlag(command, &f.tenants)
+	command.Flags().StringVar(&f.as, "as", "", "restore the one tenant under this `name`")
+	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "check the file, say what would happen, and change nothing")
+	f.yes = yesFlag(command)
+	return remote(command, func(s *session, args []string) error { return f.run(s, args[0]) })
+}
+
+func (f *restoreFlags) run(s *session, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	s.note("Checking %s.", path)
+	backup, err := archive.Check(file)
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	targets, planned, err := chooseTargets(backup, f.tenants, f.as)
+	if err != nil {
+		return err
+	}
+	plan := describeRestore(backup, targets, planned)
+	if f.dryRun {
+		s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
 		return nil
-	})
+	}
+	s.note("%s", plan)
+	if err := s.confirm(*f.yes, "restore"); err != nil {
+		return err
+	}
+	totals, err := s.archive().Restore(s.ctx, backup, targets)
+	if err != nil {
+		return fmt.Errorf("the restore stopped after %s; run it again to finish it: %w", count(totals.Tenants, "tenant"), err)
+	}
+	s.result(totals, "Restored %s: %s put, %s deleted.",
+		count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
+	return nil
 }
 
 // chooseTargets maps the backup's tenants that are to be restored to the names that they get.
@@ -94,6 +104,7 @@ func describeRestore(backup *archive.Backup, targets map[string]string, planned 
 	if names := slices.Sorted(maps.Values(targets)); len(names) > 0 && len(names) <= 5 {
 		whom = strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("The backup is whole, and was taken at %s.\nA restore leaves %s with the %s saved then, in both regions. Later changes are overwritten, and other records deleted.",
+	return fmt.Sprintf("The backup is whole, and was taken at %s.\n"+
+		"A restore leaves %s with the %s saved then, in both regions. Later changes are overwritten, and other records deleted.",
 		moment(backup.Taken.UnixMilli()), whom, count(planned.Records, "record"))
 }

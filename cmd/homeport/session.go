@@ -16,8 +16,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// brief is how long a region may take before a command goes on without it.
-const brief = 5 * time.Second
+// regionTimeout is how long a region may take before a command goes on without it.
+const regionTimeout = 5 * time.Second
 
 // session is one run of a command against a cluster.
 type session struct {
@@ -59,7 +59,8 @@ func connect(command *cobra.Command) (*session, error) {
 	flag := func(name string) string { return command.Flags().Lookup(name).Value.String() }
 	layout, err := clusterfile.Read(flag("cluster"))
 	if err != nil {
-		return nil, fmt.Errorf("%w\nName the cluster's file with --cluster or HOMEPORT_CLUSTER, or start one here with `homeport local up --detach`", err)
+		return nil, fmt.Errorf("%w\n"+
+			"Name the cluster's file with --cluster or HOMEPORT_CLUSTER, or start one here with `homeport local up --detach`", err)
 	}
 	tls, err := layout.TLS()
 	if err != nil {
@@ -79,7 +80,8 @@ func connect(command *cobra.Command) (*session, error) {
 		return nil, fmt.Errorf("%s lists no node in %s", flag("cluster"), flag("region"))
 	}
 	if err := knock(s.ctx, slices.Concat(seeds[pb.East], seeds[pb.West])); err != nil {
-		return nil, fmt.Errorf("cannot reach any node of %s: %w\nCheck that they run, and that %s has their addresses", cmp.Or(flag("region"), "either region"), err, flag("cluster"))
+		return nil, fmt.Errorf("cannot reach any node of %s: %w\nCheck that they run, and that %s has their addresses",
+			cmp.Or(flag("region"), "either region"), err, flag("cluster"))
 	}
 	token := cmp.Or(os.Getenv("HOMEPORT_TOKEN"), layout.Token)
 	if s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls}); err != nil {
@@ -94,7 +96,7 @@ func connect(command *cobra.Command) (*session, error) {
 // knock succeeds once any address takes a connection. The client would wait out a cluster that is
 // down, which suits a program but not a person.
 func knock(ctx context.Context, addresses []string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, brief)
+	ctx, cancel := context.WithTimeout(ctx, regionTimeout)
 	defer cancel()
 	answers := make(chan error, len(addresses))
 	for _, address := range addresses {

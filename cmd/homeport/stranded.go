@@ -126,16 +126,19 @@ func strandedShowCommand() *cobra.Command {
 
 func describeStranded(w *pb.StrandedWrite) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n", w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
+	fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
+		w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
 	show := func(document []byte) string { return cmp.Or(oneLine(document), "(no record)") }
 	for _, op := range w.Ops {
-		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n", op.Key, show(op.Before), show(op.Value), show(op.Current))
+		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n",
+			op.Key, show(op.Before), show(op.Value), show(op.Current))
 	}
 	switch {
 	case w.State != reconcile.Open:
 		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
 	case reconcile.Conflicts(w):
-		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\notherwise discard it, or replay it with --force.")
+		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\n" +
+			"otherwise discard it, or replay it with --force.")
 	default:
 		text.WriteString("\nIt is open, and its records are as it found them, so a replay overwrites nothing newer.")
 	}

@@ -77,12 +77,14 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 }
 
 func reportTally(s *session, tally reconcile.Tally) error {
-	s.result(tally, "%s replayed, %s discarded, %s already made again by their clients.", number(tally.Replayed), number(tally.Discarded), number(tally.Superseded))
+	s.result(tally, "%s replayed, %s discarded, %s already made again by their clients.",
+		number(tally.Replayed), number(tally.Discarded), number(tally.Superseded))
 	if tally.Refused == 0 {
 		return nil
 	}
 	for _, refusal := range tally.Refusals {
 		s.say("  %s: %s", refusal.ID, refusal.Reason)
 	}
-	return fmt.Errorf("%s refused; `homeport stranded list` shows what is still open, and `homeport stranded show ID` why", count(tally.Refused, "write"))
+	return fmt.Errorf("%s refused; `homeport stranded list` shows what is still open, and `homeport stranded show ID` why",
+		count(tally.Refused, "write"))
 }

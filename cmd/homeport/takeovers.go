@@ -15,14 +15,16 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		takeovers, err := s.client.Takeovers(s.ctx)
 		table := s.table("WHEN", "TERM", "FROM", "TENANTS", "STRANDED WRITES", "UNDONE MOVES", "UNDONE CREATIONS", "REASON")
 		for _, t := range takeovers {
-			table.row(t, moment(t.UnixMs), t.Term, t.From, number(t.Tenants), number(t.StrandedWrites), number(t.UndoneMoves), number(t.UndoneCreations), t.Reason)
+			table.row(t, moment(t.UnixMs), t.Term, t.From,
+				number(t.Tenants), number(t.StrandedWrites), number(t.UndoneMoves), number(t.UndoneCreations), t.Reason)
 		}
 		if err := table.end("There has been no takeover.", err); err != nil {
 			return err
 		}
 		for _, t := range takeovers {
 			for _, w := range t.LossWindows {
-				s.say("Loss window in term %d: log %s after offset %d, from %s to %s", t.Term, w.Log, w.AfterOffset, moment(w.FromUnixMs), moment(w.ToUnixMs))
+				s.say("Loss window in term %d: log %s after offset %d, from %s to %s",
+					t.Term, w.Log, w.AfterOffset, moment(w.FromUnixMs), moment(w.ToUnixMs))
 			}
 		}
 		return nil

@@ -2,10 +2,8 @@ package main
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -64,29 +62,4 @@ func (t *terminal) progress() func(format string, args ...any) {
 			at, last = time.Now(), line
 		}
 	}
-}
-
-// confirm has the operator type a word before something that cannot be undone.
-func (s *session) confirm(yes bool, word string) error {
-	if yes {
-		return nil
-	}
-	fmt.Fprintf(s.side, "Type %q to go ahead: ", word)
-	typed := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(s.in).ReadString('\n')
-		typed <- line
-	}()
-	select {
-	case line := <-typed:
-		if strings.TrimSpace(line) == word {
-			return nil
-		}
-		if line != "" {
-			return errors.New("not confirmed; nothing was changed")
-		}
-	case <-s.ctx.Done():
-	}
-	s.note("")
-	return errors.New("not confirmed; nothing was changed. In a script, add --yes")
 }

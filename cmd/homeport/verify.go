@@ -39,6 +39,7 @@ will while the link is cut or a backlog drains.`,
 		if report.Apart != "" {
 			return fmt.Errorf("the regions differ, as is to be expected while %s. Verify again after `homeport status --wait 10m`", report.Apart)
 		}
-		return errors.New("the regions differ although they had caught up. If they still do on a second run, keep this output and the nodes' logs, and report it")
+		return errors.New("the regions differ although they had caught up. " +
+			"If they still do on a second run, keep this output and the nodes' logs, and report it")
 	})
 }
