@@ -1,64 +1,20 @@
-# To use it.
-.PHONY: build demo drill bench compare
-# To change it. `make test` runs the five after it.
-.PHONY: generate test generated lint unit simulated processes
-# To attack it harder. See docs/testing.md.
-.PHONY: simulate torture audit mutants fuzz model schemathesis alerts
-
 # The tests wait on clocks and on processes more than they compute, but half the cores is plenty.
 CORES := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
+## To use it.
+.PHONY: build demo drill bench compare
+
 build:
 	go build -o bin/homeport ./cmd/homeport
 
-generate: OUTPUT := .
-generate:
-	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT)
-	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template buf.gen.nocopy.yaml
+# Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
+demo: build
+	@BASE_PORT=$(BASE_PORT) scripts/demo
 
-# Needs Go, and a C compiler for the race detector.
-test: generated lint unit simulated processes
-
-unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$')
-
-# A few simulated runs, and every seed that ever failed. A run has one thread, so there is no race to detect.
-simulated:
-	go test ./test/simulation
-
-# Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
-processes:
-	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v /simulation)
-
-# Seeded, overlapping faults on real processes. MODE is witness, two-sites or both. See docs/testing.md.
-torture: DURATION ?= 10m
-torture: MODE ?= both
-torture: SEED ?= $(shell date +%s)
-torture:
-	go test -count=1 -timeout 0 ./test/faults -run TestTorture -v \
-		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
-
-lint:
-	go tool -modfile=tools/lint/go.mod golangci-lint run
-	GOOS=darwin go vet ./cmd/...
-
-# Fails if `make generate` would change a file.
-generated:
-	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
-	$(MAKE) --silent generate OUTPUT="$$fresh" && \
-	for file in $$( (cd "$$fresh" && find . -type f; git -C "$(CURDIR)" ls-files '*.pb.go') ); do \
-		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make generate"; exit 1; }; \
-	done
-
-# Needs promtool, which comes with Prometheus.
-alerts:
-	promtool check rules deploy/prometheus/alerts.yml
-	promtool test rules deploy/prometheus/alerts_test.yml
-
-# Checks the protocol's models, and that each breaks without any one of its rules. Needs spin and gcc.
-model:
-	model/check
+# A cut, a region's death, its return, the ledger and the failback, in about a minute.
+drill: build
+	@BASE_PORT=$(BASE_PORT) scripts/drill
 
 # A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/benchmark.md.
 bench: SCALE ?= 0.1
@@ -75,9 +31,43 @@ compare: ROUNDS ?= 1
 compare:
 	compare/run -rounds $(ROUNDS)
 
-# Throws generated requests at every route of /openapi.json. Needs Python 3; installs itself under bin/.
-schemathesis: build
-	test/openapi/run
+## To change it.
+.PHONY: generate test generated lint unit simulated processes
+
+# Regenerates the Go code of every .proto file.
+generate: OUTPUT := .
+generate:
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT)
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template buf.gen.nocopy.yaml
+
+# Runs the five targets below. Needs Go, and a C compiler for the race detector.
+test: generated lint unit simulated processes
+
+# Fails if `make generate` would change a file.
+generated:
+	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && \
+	$(MAKE) --silent generate OUTPUT="$$fresh" && \
+	for file in $$( (cd "$$fresh" && find . -type f; git -C "$(CURDIR)" ls-files '*.pb.go') ); do \
+		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date: run make generate"; exit 1; }; \
+	done
+
+lint:
+	go tool -modfile=tools/lint/go.mod golangci-lint run
+	GOOS=darwin go vet ./cmd/...
+
+unit:
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$')
+
+# A few simulated runs, and every seed that ever failed. A run has one thread, so there is no race to detect.
+simulated:
+	go test ./test/simulation
+
+# Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
+processes:
+	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v /simulation)
+
+## To attack it harder. See docs/testing.md.
+.PHONY: simulate torture audit mutants fuzz model schemathesis alerts
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -87,15 +77,22 @@ simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestSeeds$$' -v \
 		-from $(FROM) -seeds $(SEEDS) $(if $(SEED),-seed $(SEED) -tenant '$(TENANT)')
 
-# Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
-demo: build
-	@BASE_PORT=$(BASE_PORT) scripts/demo
+# Seeded, overlapping faults on real processes. MODE is witness, two-sites or both.
+torture: DURATION ?= 10m
+torture: MODE ?= both
+torture: SEED ?= $(shell date +%s)
+torture:
+	go test -count=1 -timeout 0 ./test/faults -run TestTorture -v \
+		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
 
-# A cut, a region's death, its return, the ledger and the failback, in about a minute.
-drill: build
-	@BASE_PORT=$(BASE_PORT) scripts/drill
+# A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
+audit: BASE_PORT ?= 8100
+audit: build
+	go build -o bin/audit ./audit
+	audit/run witness $(BASE_PORT)
+	audit/run two-sites $(BASE_PORT)
 
-# Plants one bug at a time, and demands that a test catches each. See docs/testing.md.
+# Plants one bug at a time, and demands that a test catches each.
 mutants:
 	go test -count=1 -timeout 0 -parallel $(PACKAGES_AT_ONCE) ./test/mutants -run TestEveryMutantIsCaught -v -plant
 
@@ -107,9 +104,15 @@ fuzz:
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done
 
-# A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
-audit: BASE_PORT ?= 8100
-audit: build
-	go build -o bin/audit ./audit
-	audit/run witness $(BASE_PORT)
-	audit/run two-sites $(BASE_PORT)
+# Checks the protocol's models, and that each breaks without any one of its rules. Needs spin and gcc.
+model:
+	model/check
+
+# Throws generated requests at every route of /openapi.json. Needs Python 3; installs itself under bin/.
+schemathesis: build
+	test/openapi/run
+
+# Needs promtool, which comes with Prometheus.
+alerts:
+	promtool check rules deploy/prometheus/alerts.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
