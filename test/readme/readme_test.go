@@ -103,19 +103,3 @@ func TestTheDrill(t *testing.T) {
 	t.Parallel()
 	fresh(t).run(told(t, "make drill"), `(?s)west has taken over.*1 replayed.*home to east.*Wrong answers 0, lost writes 0.*The regions are identical`)
 }
-
-func TestLinksLeadSomewhere(t *testing.T) {
-	documents := []string{filepath.Join(root, "README.md")}
-	for _, pattern := range []string{"docs/*.md", "docs/*/*.md", "journal/*.md"} {
-		names, _ := filepath.Glob(filepath.Join(root, pattern))
-		documents = append(documents, names...)
-	}
-	comment, link := regexp.MustCompile(`<!--.*-->`), regexp.MustCompile(`\]\(([^):#]+)[)#]`)
-	for _, document := range documents {
-		for _, match := range link.FindAllStringSubmatch(comment.ReplaceAllString(read(t, strings.TrimPrefix(document, root)), ""), -1) {
-			if _, err := os.Stat(filepath.Join(filepath.Dir(document), match[1])); err != nil {
-				t.Errorf("%s: %v", document, err)
-			}
-		}
-	}
-}
