@@ -44,8 +44,9 @@ type Config struct {
 	Witness        string
 	ManualFailover bool
 
-	LogRetention   time.Duration
-	LogBudgetBytes uint64
+	LogRetention    time.Duration
+	LogBudgetBytes  uint64
+	UndoStepEntries uint32
 
 	Traffic func() *pb.NodeTraffic
 }
@@ -71,6 +72,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
+		UndoStepEntries: c.UndoStepEntries,
 	})
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic,

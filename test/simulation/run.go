@@ -102,6 +102,7 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
 	r.log = r.world.Log()
 	r.setting = drawSetting(r.plan)
+	r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
 	r.network = newNetwork(r.world)
 	r.cluster = newCluster(r)
 	r.clients = newClients(r, seed)

@@ -16,6 +16,8 @@ type setting struct {
 	twoSites, manualFailover        bool
 	replaceAfter, logRetention      time.Duration
 	logBudgetBytes                  uint64
+	// undoStepEntries is zero for the usual step, which undoes all that a run strands.
+	undoStepEntries uint32
 
 	// duration is how long faults go on starting, and faultGap the mean time between two.
 	duration, faultGap time.Duration
@@ -45,12 +47,19 @@ func drawSetting(r *rand.Rand) setting {
 	return s
 }
 
+// drawUndoStep makes half the runs undo in many steps, for long enough that faults strike between them.
+// It has its own random numbers, as planBadLinks has.
+func drawUndoStep(r *rand.Rand) uint32 { return pick[uint32](r, 0, 0, 0, 1, 3, 10) }
+
 func (s setting) String() string {
 	mode := "a witness"
 	if s.twoSites {
 		mode = "two sites"
 	} else if s.manualFailover {
 		mode = "a witness, manual failover"
+	}
+	if s.undoStepEntries != 0 {
+		mode += fmt.Sprintf(", undo in steps of %d", s.undoStepEntries)
 	}
 	var kinds []string
 	for _, kind := range s.kinds {

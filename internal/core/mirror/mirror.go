@@ -39,6 +39,8 @@ type Config struct {
 	Retention time.Duration
 	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
 	BudgetBytes uint64
+	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
+	UndoStepEntries uint32
 }
 
 // Mirror is one node's end of the link. It runs on the loop.

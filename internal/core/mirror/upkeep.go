@@ -78,7 +78,7 @@ func (s *stream) propose(c *shardpb.Command) {
 // undo proposes one step after another. It yields to the clients of any shards here that are not deposed.
 func (s *stream) undo() {
 	s.tending = true
-	s.proposeSpare(shard.UndoStepEntries, shard.UndoStep(), func(r shard.Result) {
+	s.proposeSpare(shard.UndoStepEntries, shard.UndoStep(s.mirror.config.UndoStepEntries), func(r shard.Result) {
 		if s.tending = false; r.Response == nil {
 			s.tend(s.mirror.lease.Standing())
 		}

@@ -125,7 +125,7 @@ func (c *change) execute(command *shardpb.Command) Result {
 	case *shardpb.Command_Takeover:
 		c.takeOverRegion(body.Takeover)
 	case *shardpb.Command_UndoStep:
-		c.undoStep()
+		c.undoStep(body.UndoStep)
 	default:
 		c.check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -15,14 +17,15 @@ const (
 	undoStepBallast = 64 << 10
 )
 
-// UndoStep returns the command for the next step.
-func UndoStep() *shardpb.Command {
-	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: &shardpb.UndoStep{Ballast: make([]byte, undoStepBallast)}}}
+// UndoStep returns the command for the next step, of at most so many entries. Zero means UndoStepEntries.
+func UndoStep(entries uint32) *shardpb.Command {
+	step := &shardpb.UndoStep{Entries: entries, Ballast: make([]byte, undoStepBallast)}
+	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: step}}
 }
 
 // undoStep files and undoes some stranded entries, newest first. Its progress is in the same commit
 // as its work, so any leader carries on where the last stopped.
-func (c *change) undoStep() {
+func (c *change) undoStep(step *shardpb.UndoStep) {
 	a := c.account
 	if a.Phase != ownership.Phase_PHASE_UNDOING {
 		return
@@ -30,7 +33,8 @@ func (c *change) undoStep() {
 	c.restated = true
 	outbox := c.unwind()
 	stranding, offset := a.Outbox.NextToUndo()
-	for room := (page{UndoStepEntries, undoStepBytes}); stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
+	room := page{cmp.Or(int(step.Entries), UndoStepEntries), undoStepBytes}
+	for ; stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
 		e, size := outbox.take(stranding, offset)
 		if c.err != nil {
 			return

@@ -60,7 +60,7 @@ func (l *lone) age(delivered uint64) {
 func (l *lone) rejoin(ruler *lone) (steps int) {
 	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler.Account().CloneVT(), Echo: l.Account().Incarnation}}})
 	for ; l.Account().Phase == ownership.Phase_PHASE_UNDOING; steps++ {
-		l.do(UndoStep())
+		l.do(UndoStep(0))
 	}
 	ruler.deliver(l, ruler.Account().Outbox.End)
 	l.deliver(ruler, l.Account().Outbox.End)

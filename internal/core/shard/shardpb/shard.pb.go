@@ -1000,7 +1000,9 @@ func (x *Takeover) GetVouchedIncarnation() uint64 {
 type UndoStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes the command weigh something like its work.
-	Ballast       []byte `protobuf:"bytes,1,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Ballast []byte `protobuf:"bytes,1,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	// The most that it undoes, or zero for the usual.
+	Entries       uint32 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1042,13 @@ func (x *UndoStep) GetBallast() []byte {
 		return x.Ballast
 	}
 	return nil
+}
+
+func (x *UndoStep) GetEntries() uint32 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
 }
 
 // Salvage is what a shard that is about to be re-seeded still holds past the cut.
@@ -2276,9 +2285,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
-	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\"$\n" +
+	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\">\n" +
 	"\bUndoStep\x12\x18\n" +
-	"\aballast\x18\x01 \x01(\fR\aballast\"\xab\x01\n" +
+	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\xab\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
