@@ -7,8 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,27 +21,21 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-const inNamespace = "HOMEPORT_TEST_IN_NAMESPACE"
+const (
+	namespaceVariable = "HOMEPORT_TEST_IN_NAMESPACE"
+	smallDiskBytes    = 512 << 20
+)
 
-// The test runs itself again in a user namespace, where anyone may mount a small file system.
 func TestAFillingDisk(t *testing.T) {
-	if os.Getenv(inNamespace) == "" {
-		t.Parallel()
-		runInNamespace(t)
+	if !inNamespace(t) {
 		return
 	}
-	const size, spare = 512 << 20, 16 << 20
-	r := start(t, local.Options{ManualFailover: true})
-	restart := r.kill("east")
-	var ballast []string
-	for _, node := range r.nodes("east") {
-		ballast = append(ballast, filepath.Join(r.mountSmallDisk(node, size), "ballast"))
-	}
-	restart()
+	const spare = 16 << 20
+	r := startOnSmallDisks(t)
 	before := r.write(east, eastShop)
 
 	full := r.Fault("fill", "east")
-	for _, path := range ballast {
+	for _, path := range r.ballast("east") {
 		r.cluster.Must(fill(path, spare))
 	}
 	call := r.until(east, r.newWrite(eastShop), "has a full disk", func(c *history.Call) bool { return c.Code() == pb.Code_CODE_DISK_FULL })
@@ -48,18 +45,139 @@ func TestAFillingDisk(t *testing.T) {
 	r.must(east, read(eastShop, "note", before.Token))
 	r.must(east, read(westShop, "note", r.write(west, westShop).Token))
 
-	for _, path := range ballast {
-		r.cluster.Must(os.Remove(path))
-	}
+	r.makeRoom("east")
 	full()
 	r.writesAll(east, allTenants(east)...)
 	r.finishUnharmed()
 }
 
-func runInNamespace(t *testing.T) {
+// Something else takes every byte of a leader's disk at once.
+func TestANodeGoesOnFromItsReserve(t *testing.T) {
+	if !inNamespace(t) {
+		return
+	}
+	r := startOnSmallDisks(t)
+	before, victim := r.write(east, eastShop), r.leader(east)
+	r.crash("fill", victim, r.fillUntilStopped(victim))()
+
+	r.ready(victim)
+	r.eventually(victim+" serves a read", func() error {
+		if call := r.AskNode(victim, read(eastShop, "note", before.Token)); !call.OK() {
+			return errors.New(call.String())
+		}
+		return nil
+	})
+	r.status(east, "raises the alarm", func(s *pb.StatusResponse) bool {
+		return strings.Contains(strings.Join(s.Alarms, "\n"), "the disk of "+victim)
+	})
+	// It would refuse writes if it led, and a node that is well has the lead back by then.
+	for until := time.Now().Add(5 * time.Second); time.Now().Before(until); {
+		r.writesAll(east, allTenants(east)...)
+	}
+
+	r.makeRoom(victim)
+	r.eventually("the reserve is held again", func() error {
+		_, err := os.Stat(filepath.Join(r.cluster.Node(victim).Data, "RESERVE"))
+		return err
+	})
+	r.finishUnharmed()
+}
+
+// It also takes the reserves, of a whole region, during a cut. So nobody else has the last write.
+func TestARegionWaitsForRoom(t *testing.T) {
+	if !inNamespace(t) {
+		return
+	}
+	r := startOnSmallDisks(t)
+	heal := r.cut()
+	last := r.write(east, eastShop)
+	for _, node := range r.nodes("east") {
+		r.cluster.Must(os.Remove(filepath.Join(r.cluster.Node(node).Data, "RESERVE")))
+	}
+	restart := r.crash("fill", "east", r.fillUntilStopped("east"))
+	for range 2 {
+		r.cluster.Must(r.cluster.Start("east"))
+		r.stoppedForRoom(r.nodes("east")...)
+	}
+
+	r.makeRoom("east")
+	restart()
+	heal()
+	r.must(west, read(eastShop, "note", last.Token))
+	r.finishUnharmed()
+	for _, node := range r.nodes("east") {
+		if log := r.cluster.LogTail(node, 10_000); strings.Contains(log, "setting it aside") || strings.Contains(log, "erasing") {
+			t.Errorf("%s took a full disk for a damaged one:\n%s", node, log)
+		}
+	}
+}
+
+// fillUntilStopped leaves the target no room. A node of a region may see its peers stop before it
+// has anything more to write, so all but the first are then killed.
+func (r *run) fillUntilStopped(target string) error {
+	nodes := r.nodes(target)
+	for _, path := range r.ballast(target) {
+		r.cluster.Must(fill(path, 0))
+	}
+	r.eventually("a node stops", func() error {
+		if i := slices.IndexFunc(nodes, func(node string) bool { return !r.cluster.Running(node) }); i >= 0 {
+			r.stoppedForRoom(nodes[i])
+			return nil
+		}
+		return errors.New("all are running")
+	})
+	return r.cluster.Kill(target)
+}
+
+func (r *run) stoppedForRoom(nodes ...string) {
+	r.t.Helper()
+	for _, node := range nodes {
+		r.eventually(node+" stops, and says why", func() error {
+			if log := r.cluster.LogTail(node, 3); r.cluster.Running(node) || !strings.Contains(log, "the disk is full; nothing is lost") {
+				return errors.New(log)
+			}
+			return nil
+		})
+	}
+}
+
+func (r *run) makeRoom(target string) {
+	for _, path := range r.ballast(target) {
+		r.cluster.Must(os.Remove(path))
+	}
+}
+
+// ballast names a file on each of the target's disks, for a test to fill them with.
+func (r *run) ballast(target string) (paths []string) {
+	for _, node := range r.nodes(target) {
+		paths = append(paths, filepath.Join(r.cluster.Node(node).Data, "ballast"))
+	}
+	return paths
+}
+
+// startOnSmallDisks gives each of East's nodes a file system of its own.
+func startOnSmallDisks(t *testing.T) *run {
+	r := start(t, local.Options{ManualFailover: true})
+	restart := r.kill("east")
+	for _, node := range r.nodes("east") {
+		r.mountSmallDisk(node)
+	}
+	restart()
+	r.writesAll(east, allTenants(east)...)
+	r.everyNodeReady()
+	return r
+}
+
+// inNamespace reports whether the test is in a user namespace, where anyone may mount a small file
+// system. If it is not, it has been run again in one.
+func inNamespace(t *testing.T) bool {
+	if os.Getenv(namespaceVariable) != "" {
+		return true
+	}
+	t.Parallel()
 	harness.Binary(t)
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), inNamespace+"=1")
+	child.Env = append(os.Environ(), namespaceVariable+"=1")
 	// The same ids inside as outside, so that it shares the machine with the other tests.
 	child.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
@@ -76,29 +194,31 @@ func runInNamespace(t *testing.T) {
 	case bytes.Contains(output, []byte("--- SKIP")):
 		t.Skipf("%s", output)
 	}
+	return false
 }
 
 // mountSmallDisk moves the data of a node that is down onto a file system of its own.
-func (r *run) mountSmallDisk(node string, size int) string {
+func (r *run) mountSmallDisk(node string) {
 	dir, aside := r.cluster.Node(node).Data, filepath.Join(r.cluster.Dir, "saved", node)
 	r.saveDisks(node)
-	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", smallDiskBytes)); err != nil {
 		r.t.Skipf("this machine allows no mounts in a user namespace: %v", err)
 	}
 	r.t.Cleanup(func() { r.check(unix.Unmount(dir, unix.MNT_DETACH)) })
 	r.cluster.Must(os.CopyFS(dir, os.DirFS(aside)))
-	return dir
 }
 
-// fill makes a file that leaves only so much of its file system free.
+// fill makes a file that leaves only so much of its file system free, though others write meanwhile.
 func fill(path string, spare int64) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	var disk unix.Statfs_t
-	if err = unix.Statfs(path, &disk); err == nil {
-		err = unix.Fallocate(int(file.Fd()), 0, 0, int64(disk.Bavail)*disk.Bsize-spare)
+	for err = unix.ENOSPC; errors.Is(err, unix.ENOSPC); {
+		var disk unix.Statfs_t
+		if err = unix.Statfs(path, &disk); err == nil {
+			err = unix.Fallocate(int(file.Fd()), 0, 0, int64(disk.Bavail)*disk.Bsize-spare)
+		}
 	}
 	return errors.Join(err, file.Close())
 }

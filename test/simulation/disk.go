@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"path"
+	"regexp"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -15,6 +18,17 @@ type disk struct {
 	files *vfs.MemFS
 	// failing makes every sync of the store's log fail.
 	failing atomic.Bool
+	// filler, if set, has taken all the room that there was.
+	filler atomic.Pointer[filler]
+}
+
+// filler is some other program's files.
+type filler struct {
+	// hungry says that it also takes whatever the node frees.
+	hungry bool
+	// refused is the paths that can no longer be written. They leave out Pebble's own files, which
+	// its goroutines write when they will and not when the seed says.
+	refused *regexp.Regexp
 }
 
 func newDisk() *disk { return diskOf(vfs.NewCrashableMem()) }
@@ -39,6 +53,18 @@ func (d *disk) mount() vfs.FS {
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
 			return errorfs.ErrInjected
 		}
-		return nil
+		return d.findRoom(op)
 	}))
+}
+
+func (d *disk) findRoom(op errorfs.Op) error {
+	switch f := d.filler.Load(); {
+	case f == nil:
+	case op.Kind == errorfs.OpRemove && path.Base(op.Path) == "RESERVE" && !f.hungry:
+		d.filler.Store(nil)
+		d.setFree(1 << 20)
+	case (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && f.refused.MatchString(op.Path):
+		return syscall.ENOSPC
+	}
+	return nil
 }

@@ -78,6 +78,17 @@ func (r *run) planBadLinks(plan *rand.Rand) {
 	}
 }
 
+// planNoRoom gives a run that has nearly full disks some that are wholly so, in the same way.
+func (r *run) planNoRoom(plan *rand.Rand) {
+	if !slices.ContainsFunc(r.kinds, func(kind faultKind) bool { return kind.name == "full_disk" }) {
+		return
+	}
+	r.supervise()
+	for at := between(plan, 0, 5*time.Second); at < r.duration; at += between(plan, 0, 4*r.faultGap) {
+		r.schedule(plan, at, faultKind{"no_room", (*fault).noRoom})
+	}
+}
+
 // ofOneMachine is the kinds of fault whose effect depends on what the victim leads.
 var ofOneMachine = []string{"kill_node", "pause_node", "partition_node", "partition_pair", "slow_disk", "failing_disk", "full_disk", "lose_disk"}
 

@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"errors"
+	"regexp"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +42,48 @@ func (f *fault) fullDisk() {
 	disk := f.victim.disk
 	disk.setFree(1 << 20)
 	f.later(f.lasts, func() { disk.setFree(diskBytes / 2) })
+}
+
+// A log that is written over its old segments needs no room, and then it is a checkpoint that fails.
+var (
+	allFiles     = regexp.MustCompile(`/(log|incoming|charts|RESERVE)`)
+	allButTheLog = regexp.MustCompile(`/(incoming|charts|RESERVE)`)
+)
+
+// noRoom fills a disk, or all a region's, to the last byte and with no warning.
+func (f *fault) noRoom() {
+	target, victims := f.victim.name, []*process{f.victim}
+	if f.chance(0.3) {
+		f.prolong()
+		target, victims = f.region.Name(), f.nodes[f.region]
+	}
+	filler := &filler{hungry: f.chance(0.5), refused: pick(f.rand, allFiles, allButTheLog)}
+	f.note(f.kind, target, "hungry", filler.hungry, "refused", filler.refused)
+	for _, p := range victims {
+		disk := p.disk
+		disk.filler.Store(filler)
+		disk.setFree(0)
+		f.later(f.lasts, func() {
+			disk.filler.Store(nil)
+			disk.setFree(diskBytes / 2)
+		})
+	}
+}
+
+func (p *process) ranOutOfRoom() bool {
+	return p.machine != nil && errors.Is(p.machine.Failure, syscall.ENOSPC)
+}
+
+// supervise starts a node again a second after it has stopped for want of room, as systemd would.
+func (r *run) supervise() {
+	r.world.After(watchEvery, r.supervise)
+	for _, p := range r.processes {
+		if p.ranOutOfRoom() {
+			r.log.Warn("STOPPED", "node", p.name, "error", p.machine.Failure)
+			r.kill(p, false)
+			r.later(time.Second, func() { r.revive(p) })
+		}
+	}
 }
 
 // loseDisk brings one node back with an old or an empty disk.

@@ -148,6 +148,7 @@ func (r *run) suffer() {
 	r.planChores()
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
+	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
 	r.watch()
 	r.clients.start()
 	r.world.Run(r.duration)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -19,8 +20,29 @@ func (h *Host) emptyCopy(id GroupID) storedCopy {
 	return storedCopy{log: newRaftLog(id, h.logs), applied: &replicapb.Applied{}}
 }
 
-// openDisk opens the store and the log, and returns the copies in order of ID.
-func (h *Host) openDisk() ([]storedCopy, error) {
+// openDisk opens the data folder, and returns the copies in order of ID.
+func (h *Host) openDisk() (copies []storedCopy, err error) {
+	c := h.config
+	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c)); err != nil {
+		return nil, err
+	}
+	if h.reserve, err = releaseReserve(h.folder, c.MemoryBytes); err == nil {
+		copies, err = h.openCopies()
+	}
+	if isDamage(err) {
+		h.m.Log().Error("the store is damaged; setting it aside, to be rebuilt from other nodes", "error", err)
+		if err = h.folder.setAside(); err == nil {
+			copies, err = h.openCopies()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
+	}
+	return copies, nil
+}
+
+// openCopies opens the store and the log.
+func (h *Host) openCopies() ([]storedCopy, error) {
 	f := h.folder
 	if err := f.fs.RemoveAll(f.path(incomingFolder)); err != nil {
 		return nil, err
@@ -61,5 +83,5 @@ func (h *Host) openDisk() ([]storedCopy, error) {
 }
 
 func (h *Host) closeDisk() error {
-	return errors.Join(h.logs.close(), h.store.db.Close())
+	return errors.Join(h.logs.close(), h.store.db.Close(), h.folder.close())
 }

@@ -5,8 +5,8 @@
 //
 // Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A
 // turn (turn.go) then does the work of all touched groups at once: it appends to the log, sends one
-// message a peer, and applies what is committed. A leader sends entries while it syncs them; acknowledgements and votes, its own
-// included, wait for the sync (sync.go).
+// message a peer, and applies what is committed. A leader sends entries while it syncs them;
+// acknowledgements and votes, its own included, wait for the sync (sync.go).
 //
 // # The disk
 //
@@ -14,7 +14,8 @@
 // is applied stays in memory until a checkpoint takes it to the store, Pebble (checkpoint.go): after a
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
 // checkpoints have passed them (retire.go). Snapshots are streamed into tables that replace a copy in
-// one step. A damaged copy is erased, and sent again (erase.go).
+// one step. A damaged copy is erased, and sent again (erase.go). A write that fails ends the
+// process; some room is held back, so that it can start again on a full disk (reserve.go).
 //
 // # Time
 //

@@ -20,6 +20,7 @@ const diskFormat = 4
 const (
 	lockFile       = "LOCK"
 	identityFile   = "IDENTITY"
+	reserveFile    = "RESERVE"
 	copiesFolder   = "copies"
 	storeFolder    = "copies/store"
 	logFolder      = "copies/log"

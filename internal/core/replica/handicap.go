@@ -6,8 +6,9 @@ import (
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
-// A copy may be sound and still make a poor leader, for reasons that only its host's user knows
-// (Config.Handicap). Pulses carry those handicaps, and leadership moves to a copy that has less.
+// A copy may be sound and still make a poor leader: for a full disk (reserve.go), or for reasons that
+// only its host's user knows (Config.Handicap). Pulses carry those handicaps, and leadership moves to
+// a copy that has less.
 //
 // Only differences count, so what hinders all copies alike moves nothing. And leadership never
 // returns to a copy that has more, so it comes to rest as soon as the handicaps do.
@@ -23,14 +24,21 @@ type rivalry struct {
 
 // weighHandicaps runs before each round of pulses.
 func (h *Host) weighHandicaps() {
-	if h.config.Handicap == nil {
-		return
-	}
 	for _, g := range h.sorted {
-		if g.handicap = h.config.Handicap(g.id); g.lead != nil {
+		if g.handicap = h.handicapOf(g.id); g.lead != nil {
 			g.compareHandicaps()
 		}
 	}
+}
+
+func (h *Host) handicapOf(id GroupID) (points uint32) {
+	if h.config.Handicap != nil {
+		points = h.config.Handicap(id)
+	}
+	if h.pressure.Load().OnReserve {
+		points += onReserveHandicap
+	}
+	return points
 }
 
 func (g *Group) compareHandicaps() {

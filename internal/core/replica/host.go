@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,6 +37,7 @@ type Host struct {
 	name   string
 
 	folder     *folder
+	reserve    *reserve
 	store      *store
 	logs       *logStore
 	syncer     syncer
@@ -89,19 +89,9 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
 
-	var err error
-	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(m.Self(), c)); err != nil {
-		return nil, err
-	}
 	copies, err := h.openDisk()
-	if isDamage(err) {
-		m.Log().Error("the store is damaged; setting it aside, to be rebuilt from other nodes", "error", err)
-		if err = h.folder.setAside(); err == nil {
-			copies, err = h.openDisk()
-		}
-	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
+		return nil, explain(err, c.Dir)
 	}
 	for _, c := range copies {
 		h.openGroup(c)
@@ -177,7 +167,7 @@ func (h *Host) Close() error {
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])
 	}
-	return errors.Join(h.closeDisk(), h.folder.close())
+	return h.closeDisk()
 }
 
 func (h *Host) tick() {
@@ -248,6 +238,6 @@ func (h *Host) unlessClosed(receive func(machine.Sender, []byte)) func(machine.S
 // must ends the process after a failed write: what the disk holds is no longer known.
 func (h *Host) must(err error, doing string) {
 	if err != nil {
-		h.m.Fail(fmt.Errorf("%s: %w", doing, err))
+		h.m.Fail(explain(fmt.Errorf("%s: %w", doing, err), h.config.Dir))
 	}
 }

@@ -1,16 +1,20 @@
 package replica
 
+import "errors"
+
 // Pressure is how the node's disk is coping.
 type Pressure struct {
 	// DiskFull comes early: there is still room for replication and compaction, but not for clients' writes.
 	DiskFull bool
+	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
+	OnReserve bool
 	// Stalled says that syncs hang or are very slow. The node is handing over what it leads.
 	Stalled bool
 	// Strained says that compaction is behind, and background work should yield.
 	Strained bool
 	// Debt is how far checkpoints and compactions are behind. It is zero while they keep up.
 	Debt int
-	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say.
+	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say. The reserve counts as free.
 	DiskFree, DiskTotal uint64
 }
 
@@ -38,38 +42,44 @@ func (h *Host) probeDisk() {
 		return
 	}
 	h.probing = true
-	wasFull := p.DiskFull
+	was := p
 	h.offLoop(func() error {
 		sublevels := h.store.depth()
 		p.Strained = sublevels >= strainedSublevels
 		p.Debt = max(0, sublevels-usualSublevels)
-		f := h.folder
-		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil {
-			p.DiskFree, p.DiskTotal = usage.AvailBytes, usage.TotalBytes
-			p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, wasFull)
-			if p.DiskFree < p.DiskTotal/4 {
-				return f.fs.RemoveAll(f.path(damagedFolder))
-			}
-		}
-		return nil
+		return h.tendRoom(&p)
 	}, func(err error) {
 		if err != nil {
-			h.m.Log().Warn("could not remove the damaged store that was set aside", "error", err)
+			h.m.Log().Warn("could not look after the room on the disk", "error", err)
 		}
-		if p.DiskFull != wasFull {
-			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "free_bytes", p.DiskFree)
+		if p.DiskFull != was.DiskFull || p.OnReserve != was.OnReserve {
+			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "on_reserve", p.OnReserve, "free_bytes", p.DiskFree)
 		}
 		h.probing, p.Stalled = false, h.syncer.stalled()
 		h.pressure.Store(&p)
 	})
 }
 
-// diskFull keeps a sixteenth of the disk in reserve, up to 1 GiB, and asks for a little more before
-// it lets writes in again.
-func diskFull(free, total uint64, wasFull bool) bool {
-	reserve := min(total/16, 1<<30)
-	if wasFull {
-		reserve += reserve / 4
+// tendRoom measures the disk, and takes or gives up what the node can do without. It runs off the loop.
+func (h *Host) tendRoom(p *Pressure) (err error) {
+	f := h.folder
+	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
+		p.DiskFree, p.DiskTotal = disk.AvailBytes+h.reserve.held, disk.TotalBytes
+		p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, p.DiskFull)
+		p.OnReserve, err = h.reserve.renew(disk)
 	}
-	return free < reserve
+	if p.DiskFree < p.DiskTotal/4 {
+		err = errors.Join(err, f.fs.RemoveAll(f.path(damagedFolder)))
+	}
+	return err
+}
+
+// diskFull keeps a sixteenth of the disk free, up to 1 GiB, and asks for a little more before it lets
+// writes in again.
+func diskFull(free, total uint64, wasFull bool) bool {
+	least := min(total/16, 1<<30)
+	if wasFull {
+		least += least / 4
+	}
+	return free < least
 }

@@ -28,7 +28,7 @@ type store struct {
 func openStore(m machine.Machine, f *folder, c Config) (*store, error) {
 	s, options := &store{}, storeOptions(c.MemoryBytes)
 	options.FS = f.fs
-	options.Logger = pebbleLogger{m}
+	options.Logger = pebbleLogger{m, c.Dir}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: s.noteDamage,
 		BackgroundError: func(err error) {
@@ -122,7 +122,10 @@ func (s *store) takeDamage() []pebble.DataCorruptionInfo {
 	return damaged
 }
 
-type pebbleLogger struct{ m machine.Machine }
+type pebbleLogger struct {
+	m   machine.Machine
+	dir string
+}
 
 func (l pebbleLogger) Infof(string, ...any) {}
 
@@ -131,5 +134,11 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.m.Fail(errors.New("store: " + fmt.Sprintf(format, args...)))
+	err := errors.New("store: " + fmt.Sprintf(format, args...))
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok && noRoom(cause) {
+			err = explain(cause, l.dir)
+		}
+	}
+	l.m.Fail(err)
 }
