@@ -20,7 +20,7 @@ import (
 func BenchmarkIdle(b *testing.B) {
 	for _, nodes := range []int{3, 12, 51, 150} {
 		b.Run(fmt.Sprint(2*nodes, " nodes"), func(b *testing.B) {
-			c := harness.Start(b, local.Options{Nodes: nodes, Shards: 4 * nodes, Memory: "128MiB"})
+			c := harness.Start(b, local.Options{Nodes: nodes, Shards: 4 * nodes, Memory: "256MiB"})
 			time.Sleep(130 * time.Second) // for the connections of the start to be closed as idle
 			for b.Loop() {
 				before := scrape(c)

@@ -17,8 +17,14 @@ import (
 // Bytes is a size that reads and prints as people write it, such as "512MiB". It is a pflag.Value.
 type Bytes uint64
 
-// LeastBudget is the smallest budget that a node runs on.
-const LeastBudget Bytes = 128 << 20
+const (
+	// LeastBudget is the smallest budget that a node can keep to.
+	LeastBudget Bytes = 256 << 20
+	// However small its budget, a node needs programBytes for its own code and what C's allocator wastes,
+	// and workingBytes for its shards and for the messages and answers of a re-seed or a catch-up.
+	programBytes = 48 << 20
+	workingBytes = 80 << 20
+)
 
 func (b Bytes) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(b)), " ", "") }
 
@@ -46,11 +52,15 @@ func Share(nodes int) Bytes {
 }
 
 // Store is the part of a budget that goes to Pebble's blocks and to unsaved changes.
-func Store(budget Bytes) Bytes { return budget / 4 }
+func Store(budget Bytes) Bytes { return divisible(budget) / 4 }
 
 // Cache is the part that goes to the most read records. A byte is worth more there than in a block,
 // where one such record has twenty neighbours that nobody wants.
-func Cache(budget Bytes) Bytes { return budget / 3 }
+func Cache(budget Bytes) Bytes { return divisible(budget) / 3 }
+
+// divisible is what Store and Cache take their shares of. From 512 MiB up that is the whole budget,
+// since what they leave of it is enough.
+func divisible(budget Bytes) Bytes { return min(budget, (budget-programBytes-workingBytes)*4/3) }
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
@@ -59,7 +69,7 @@ func Cache(budget Bytes) Bytes { return budget / 3 }
 // which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limit := budget - budget/16
+		limit := budget - max(budget/16, programBytes)
 		if storeIsOffHeap {
 			limit -= Store(budget)
 		}
