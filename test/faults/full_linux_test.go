@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -124,6 +125,9 @@ func (r *run) fillUntilStopped(target string) error {
 			r.stoppedForRoom(nodes[i])
 			return nil
 		}
+		noise := make([]byte, 256<<10) // more than a log has been grown by in advance
+		_, _ = rand.Read(noise)
+		r.Ask(east, r.newWrite(eastShop, put("noise", fmt.Sprintf(`{"noise":"%x"}`, noise))))
 		return errors.New("all are running")
 	})
 	return r.cluster.Kill(target)

@@ -80,5 +80,6 @@ func explain(err error, dir string) error {
 	if !noRoom(err) {
 		return err
 	}
-	return fmt.Errorf("the disk is full; nothing is lost: make room, without touching %s, and start the node again (see docs/runbooks/disk-filling.md): %w", dir, err)
+	return fmt.Errorf("the disk is full; nothing is lost: make room, without touching %s, and start the node again "+
+		"(see docs/runbooks/disk-filling.md): %w", dir, err)
 }

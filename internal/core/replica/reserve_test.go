@@ -1,10 +1,18 @@
 package replica
 
 import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/machine"
 )
 
 func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
@@ -42,4 +50,51 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 	setFree(a, 1<<30)
 	c.Run(2 * time.Second)
 	expect(true, true)
+}
+
+// The only copy is started with room for one write more each time, and then with room for all.
+func TestAFullDiskLosesNothing(t *testing.T) {
+	c := running(t, 1, 1)
+	a, stopped := c.node("a"), 0
+	const tries = 20
+	for writes := range int64(tries) {
+		c.kill(a)
+		if err := c.startWithRoomFor(a, writes); err != nil {
+			stopped++
+			if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "make room") {
+				t.Fatalf("with room for %d writes it said: %v", writes, err)
+			}
+		}
+		c.start(a)
+		c.settle()
+	}
+	if stopped == 0 || stopped == tries {
+		t.Fatalf("%d of %d starts ran out of room, so not every write of a start has failed in turn", stopped, tries)
+	}
+}
+
+// startWithRoomFor runs a node for a second, kills it, and returns why it had stopped by then, if it had.
+func (c *cluster) startWithRoomFor(n *node, writes int64) (err error) {
+	var used atomic.Int64
+	config := c.config(n)
+	config.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+		// Pebble answers a manifest that it cannot write by ending the process from a goroutine of its own,
+		// which only a real process can do: see TestARegionWaitsForRoom.
+		if grows && !strings.Contains(strings.ToLower(op.Path), "manifest") && used.Add(1) > writes {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	m := c.Start(n.name, machine.Peer{Site: machine.East, Address: n.name}, 0)
+	var host *Host
+	n.lists = map[GroupID]*list{}
+	m.Post(func() { host, err = Open(m, config) })
+	c.Run(time.Second)
+	m.Kill()
+	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	if host != nil {
+		_ = host.Close() // only to end its goroutines
+	}
+	return errors.Join(err, m.Failure)
 }
