@@ -50,15 +50,18 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	}
 	healthy := map[catcher]func() (string, error){}
 	for _, m := range mutants {
-		healthy[m.catcher] = sync.OnceValues(func() (string, error) { return m.run() })
+		healthy[m.catcher] = sync.OnceValues(func() (string, error) { return m.run("") })
 	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			if output, err := healthy[m.catcher](); err != nil {
+			switch output, err := healthy[m.catcher](); {
+			case err != nil:
 				t.Fatalf("%s fails without the bug, and so shows nothing:\n%s", m.test, output)
+			case !strings.Contains(output, "--- PASS: "+m.test):
+				t.Skipf("%s does not run on this machine:\n%s", m.test, output)
 			}
-			output, err := m.run("-overlay", m.overlay(t))
+			output, err := m.run(m.overlay(t))
 			switch {
 			case err == nil:
 				t.Fatalf("the bug survived %s", m.test)
@@ -73,9 +76,10 @@ func TestEveryMutantIsCaught(t *testing.T) {
 // complaint matches the first lines that a failed test prints.
 var complaint = regexp.MustCompile(`(\w+\.go:\d+|panic): .*(\n.*){0,3}`)
 
-func (c catcher) run(flags ...string) (string, error) {
-	args := append([]string{"test", "-count=1", "-vet=off", "-run", "^" + c.test + "$"}, flags...)
-	command := exec.Command("go", append(args, "./"+c.folder)...)
+// run passes the overlay in the environment, where the harness's build of the binary sees it too.
+func (c catcher) run(overlay string) (string, error) {
+	command := exec.Command("go", "test", "-count=1", "-vet=off", "-v", "-run", "^"+c.test+"$", "./"+c.folder)
+	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
 	command.Dir = root
 	output, err := command.CombinedOutput()
 	return string(output), err

@@ -11,6 +11,36 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
 	},
 	{
+		"never sync the log",
+		[]edit{{"replica/logstore.go", "return w.segment.file.SyncData()", "return nil"}},
+		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
+	},
+	{
+		"leave a real log in the drive's cache",
+		[]edit{{"../system/direct/direct_linux.go", "|unix.O_DSYNC", ""}},
+		catcher{"test/faults", "TestAnAcknowledgedWriteIsInNoCache"},
+	},
+	{
+		"leave a real log in the kernel's cache",
+		[]edit{{"../system/direct/direct_linux.go", "|unix.O_DIRECT|unix.O_DSYNC", ""}},
+		catcher{"test/faults", "TestAnAcknowledgedWriteIsInNoCache"},
+	},
+	{
+		"go on before a real write has ended",
+		[]edit{{"../system/direct/queue_linux.go", "result, err := q.await()", "result := int64(len(blocks))"}},
+		catcher{"internal/system/direct", "TestWhatWasAppendedReadsBack"},
+	},
+	{
+		"tell the loop of a real sync before it is done",
+		[]edit{{"../machine/process/workers.go", "work()\n\t\tw.loop.Post(done)", "w.loop.Post(done)\n\t\twork()"}},
+		catcher{"internal/machine/process", "TestDoneWaitsForWork"},
+	},
+	{
+		"take a full disk for a damaged one",
+		[]edit{{"replica/erase.go", "pebble.IsCorruptionError(err) }", "pebble.IsCorruptionError(err) || noRoom(err) }"}},
+		catcher{"internal/core/replica", "TestAFullDiskLosesNothing"},
+	},
+	{
 		"carry on after a failed fsync",
 		[]edit{{"replica/sync.go", `h.must(err, "syncing the log")`, ""}},
 		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},

@@ -112,6 +112,18 @@ func TestBlockedWorkHoldsUpNothingElse(t *testing.T) {
 	done.Wait()
 }
 
+// A write is acknowledged from the done of its sync.
+func TestDoneWaitsForWork(t *testing.T) {
+	p := start(t, "east-0", machine.East)
+	worked, seen := false, make(chan bool, 1)
+	p.Call(func() {
+		p.Go(func() { p.Call(func() { worked = true }) }, func() { seen <- worked })
+	})
+	if !<-seen {
+		t.Error("done ran while the work was still under way")
+	}
+}
+
 func TestEachCallsEveryIndexOnce(t *testing.T) {
 	p := start(t, "east-0", machine.East)
 	for _, n := range []int{0, 1, 2, 1000} {
