@@ -1,5 +1,5 @@
-// Package contract holds a cluster of real processes to docs/api.md, through plain HTTP.
-// What needs a region to fail is tested with the failovers.
+// Package contract checks a cluster of real processes against docs/api.md, through plain HTTP.
+// What needs a region to fail is in test/faults.
 package contract
 
 import (

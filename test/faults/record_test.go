@@ -13,7 +13,7 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// The commands, as an auditor uses them: the recorder is not told of the faults.
+// The commands, as they are used on a real cluster: the recorder is not told of the faults.
 func TestRecordAndCheck(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, local.Options{})
