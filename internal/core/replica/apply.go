@@ -60,7 +60,8 @@ func (j *applyJob) run() {
 		}
 	}
 
-	if j.err = g.settleErr; j.err == nil && len(j.entries) > 0 {
+	j.err = g.settleErr
+	if j.err == nil && len(j.entries) > 0 {
 		b := g.keys.Batch()
 		if j.err = g.state.Apply(b, j.entries); j.err == nil {
 			b.Commit()

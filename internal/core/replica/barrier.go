@@ -45,9 +45,11 @@ func (g *Group) confirmBarriers(confirmed []raft.ReadState) {
 	for _, c := range confirmed {
 		round := binary.BigEndian.Uint64(c.RequestCtx)
 		for i := range g.lead.barriers {
-			if b := &g.lead.barriers[i]; b.round > round {
+			b := &g.lead.barriers[i]
+			if b.round > round {
 				break
-			} else if b.index == 0 {
+			}
+			if b.index == 0 {
 				b.index = c.Index
 			}
 		}

@@ -44,10 +44,12 @@ func (g *Group) unsealed() int {
 
 // settle makes the copy's keys say all that its state machine knows. After a failure they never will.
 func (g *Group) settle() error {
-	if b := g.keys.Batch(); g.settleErr == nil {
-		if g.settleErr = g.state.Settle(b); g.settleErr == nil {
-			b.Commit()
-		}
+	if g.settleErr != nil {
+		return g.settleErr
+	}
+	b := g.keys.Batch()
+	if g.settleErr = g.state.Settle(b); g.settleErr == nil {
+		b.Commit()
 	}
 	return g.settleErr
 }

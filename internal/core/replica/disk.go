@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,22 +65,22 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Log()); err != nil {
 		return nil, errors.Join(err, h.store.db.Close())
 	}
+	return h.pair(logs, states), nil
+}
 
+// pair makes a copy of every group that has a log or a state. A crash may have left it only one.
+func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied) (copies []storedCopy) {
 	for id := range states {
 		if logs[id] == nil {
 			logs[id] = newRaftLog(id, h.logs)
 		}
 	}
-	var copies []storedCopy
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
-		c := storedCopy{log: logs[id], applied: states[id]}
-		if c.applied == nil {
-			c.applied = &replicapb.Applied{}
-		}
+		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
 		c.log.alignWith(c.applied)
 		copies = append(copies, c)
 	}
-	return copies, nil
+	return copies
 }
 
 func (h *Host) closeDisk() error {

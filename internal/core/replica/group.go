@@ -88,29 +88,33 @@ func (g *Group) receive(from *peer, e envelope) {
 	m := e.message
 	m.From, m.To = &from.id, new(raftID(g.host.name))
 	g.owe(e.doubt)
-	if g.lead != nil && !g.hearFollower(from, e) {
-		return
+	if (g.lead == nil || g.hearFollower(from, e)) && g.screen(from, m) {
+		g.step(m)
 	}
+}
+
+// screen applies the rules that Raft lacks, and reports whether it should see the message.
+func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if from == g.leader && m.GetTerm() > g.term() {
 			g.forgetLeader() // it would not be asking if it still led
 		}
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
-			return
+			return false
 		}
 	case raftpb.MsgTimeoutNow:
 		if g.log.last().before(g.floor) {
-			return
+			return false
 		}
 		g.invitedTo = m.GetTerm() + 1
 	case raftpb.MsgApp:
 		if g.contradictsCommitted(m) {
 			g.erase("its leader has another history")
-			return
+			return false
 		}
 		if len(m.Entries) > 0 && (g.host.syncer.full() || g.log.backlogOver(g.applied.Index, backlogBytes)) {
-			return
+			return false
 		}
 	case raftpb.MsgHeartbeat:
 		g.acked = position{} // the leader may have missed it
@@ -118,7 +122,7 @@ func (g *Group) receive(from *peer, e envelope) {
 			m.Commit = nil // meant for a copy that has been erased since
 		}
 	}
-	g.step(m)
+	return true
 }
 
 // tend runs once a tick while the group is awake, and reports whether it should stay so.

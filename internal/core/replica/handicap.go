@@ -25,7 +25,8 @@ type rivalry struct {
 // weighHandicaps runs before each round of pulses.
 func (h *Host) weighHandicaps() {
 	for _, g := range h.sorted {
-		if g.handicap = h.handicapOf(g.id); g.lead != nil {
+		g.handicap = h.handicapOf(g.id)
+		if g.lead != nil {
 			g.compareHandicaps()
 		}
 	}

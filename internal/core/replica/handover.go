@@ -27,7 +27,8 @@ func (g *Group) tendHandOver() bool {
 	}
 	if p := g.chooseSuccessor(mustLeave); p != nil && h.now >= l.handOverAt {
 		if g.lessHandicapped(p) {
-			g.logger().Info("handing over to a copy that is better placed to lead", "to", p.name, "handicap", g.handicap, "theirs", p.handicaps[g.id])
+			g.logger().Info("handing over to a copy that is better placed to lead",
+				"to", p.name, "handicap", g.handicap, "theirs", p.handicaps[g.id])
 		}
 		g.beginHandOver(p)
 	}

@@ -93,8 +93,8 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	if err != nil {
 		return nil, explain(err, c.Dir)
 	}
-	for _, c := range copies {
-		h.openGroup(c)
+	for _, stored := range copies {
+		h.openGroup(stored)
 	}
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))

@@ -14,7 +14,7 @@ const batchBytes = 1 << 20
 // link gathers all groups' messages to one peer into batches.
 type link struct {
 	batch   []byte
-	due     machine.Instant // when the batch must go
+	due     machine.Instant // when the batch must go, or zero for the end of this turn
 	timerAt machine.Instant // of the earliest timer that is set, or zero
 }
 
@@ -22,10 +22,9 @@ func (p *peer) send(e envelope) {
 	if p.heardAt == 0 {
 		return
 	}
-	h := p.host
-	due := h.m.Now()
+	var due machine.Instant
 	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
-		due = due.Add(h.roundTime()) // news of a commit rides with the next round, if there is one
+		due = p.host.m.Now().Add(p.host.roundTime()) // news of a commit rides with the next round, if there is one
 	}
 	if p.batch == nil {
 		p.batch = binary.BigEndian.AppendUint64(make([]byte, 0, 2048), p.life)
@@ -40,7 +39,8 @@ func (p *peer) send(e envelope) {
 
 // flushWhenDue runs at the end of each turn.
 func (p *peer) flushWhenDue() {
-	if p.batch == nil {
+	if p.batch == nil || p.due == 0 {
+		p.flush()
 		return
 	}
 	m, due := p.host.m, p.due

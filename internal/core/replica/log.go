@@ -148,7 +148,8 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	firstRecent := l.firstRecent()
 	var entries []*raftpb.Entry
 	for i, size := lo, uint64(0); i < hi; i++ {
-		if size += uint64(l.slot(i).at.size); size > maxSize && i > lo {
+		size += uint64(l.slot(i).at.size)
+		if size > maxSize && i > lo {
 			break
 		}
 		if i >= firstRecent {

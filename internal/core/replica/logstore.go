@@ -194,7 +194,8 @@ func (s *logStore) create(number uint32) (file vfs.File, length int64, err error
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
 func (s *logStore) keepAsSpares(retired []*segment) error {
-	for s.spares = append(s.spares, retired...); len(s.spares) > spareSegments; s.spares = s.spares[1:] {
+	s.spares = append(s.spares, retired...)
+	for ; len(s.spares) > spareSegments; s.spares = s.spares[1:] {
 		oldest := s.spares[0]
 		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
 			return err

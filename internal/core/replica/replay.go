@@ -138,10 +138,11 @@ func (s *logStore) continuedBy(number uint32, data []byte) bool {
 func (r *replay) apply(body []byte, at location) (ok bool) {
 	d := decoder{rest: body}
 	kind, id := d.number(), GroupID(d.number())
-	if kind == recordStart || kind == recordErase {
-		if kind == recordErase {
-			delete(r.logs, id)
-		}
+	switch kind {
+	case recordStart:
+		return !d.bad
+	case recordErase:
+		delete(r.logs, id)
 		return !d.bad
 	}
 	l := r.logs[id]
