@@ -48,7 +48,8 @@ func (r *region) keepCells(shards []*shard) (cells []*cell, loose []int) {
 		if nodes := r.choose(s.nodes); len(nodes) == Copies {
 			slices.Sort(nodes)
 			trio := [Copies]int(nodes)
-			if held[trio]++; held[trio] == 1 {
+			held[trio]++
+			if held[trio] == 1 {
 				trios = append(trios, trio)
 			}
 		}

@@ -21,14 +21,33 @@ func (r *region) spreadCopies(c *cell) {
 			load[n] += s.weight
 		}
 	}
-	level(c, load, func(s *shard, from, to int) bool {
-		at := slices.Index(s.nodes, from)
-		if at < 0 || !r.fits(slices.Delete(slices.Clone(s.nodes), at, at+1), to) {
-			return false
+	for r.level(c, load) {
+	}
+}
+
+// level moves one copy from a heavier node to a lighter one, if that narrows the gap between them.
+func (r *region) level(c *cell, load map[int]int) (moved bool) {
+	order := lightestFirst(c.nodes, load)
+	for i, from := range slices.Backward(order) {
+		for _, to := range order[:i] {
+			for _, s := range c.shards {
+				if s.weight < load[from]-load[to] && r.moveCopy(s, from, to) {
+					load[from], load[to] = load[from]-s.weight, load[to]+s.weight
+					return true
+				}
+			}
 		}
-		s.nodes[at] = to
-		return true
-	})
+	}
+	return false
+}
+
+func (r *region) moveCopy(s *shard, from, to int) (moved bool) {
+	at := slices.Index(s.nodes, from)
+	if at < 0 || !r.fits(slices.Delete(slices.Clone(s.nodes), at, at+1), to) {
+		return false
+	}
+	s.nodes[at] = to
+	return true
 }
 
 // gatherLeaders has as few nodes as it can lead the cell's shards, and those that already lead the most.
@@ -41,28 +60,6 @@ func gatherLeaders(c *cell) {
 	}
 	for _, s := range c.shards {
 		slices.SortFunc(s.nodes, func(a, b int) int { return cmp.Or(cmp.Compare(led[b], led[a]), cmp.Compare(a, b)) })
-	}
-}
-
-// level passes load from heavier nodes to lighter ones for as long as that narrows a gap. The
-// function pass does it for one shard, or says that it cannot.
-func level(c *cell, load map[int]int, pass func(s *shard, from, to int) bool) {
-	step := func() bool {
-		order := lightestFirst(c.nodes, load)
-		for i, from := range slices.Backward(order) {
-			for _, to := range order[:i] {
-				gap := load[from] - load[to]
-				for _, s := range c.shards {
-					if s.weight < gap && pass(s, from, to) {
-						load[from], load[to] = load[from]-s.weight, load[to]+s.weight
-						return true
-					}
-				}
-			}
-		}
-		return false
-	}
-	for step() {
 	}
 }
 
