@@ -148,7 +148,8 @@ func (a *agent) takeStock() bool {
 	var missed, checked []string
 	for _, c := range copies {
 		for _, name := range without(c.Voters, checked) {
-			if checked = append(checked, name); name != a.name && !a.host.Up(name) {
+			checked = append(checked, name)
+			if name != a.name && !a.host.Up(name) {
 				missed = append(missed, name)
 			}
 		}
@@ -157,8 +158,8 @@ func (a *agent) takeStock() bool {
 	if old != nil && slices.Equal(missed, old.Missed) && slices.EqualFunc(copies, old.Copies, sameCopy) {
 		return false
 	}
-	c := a.config
-	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: c.Zone, Grpc: c.GRPC, Http: c.HTTP, Missed: missed}
+	self := a.config
+	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed}
 	for _, c := range copies {
 		a.holdings.Copies = append(a.holdings.Copies, &directorypb.Copy{
 			Group: uint32(c.ID), Ready: c.Status.Ready, Leading: c.Status.Leading, Settled: c.Settled,

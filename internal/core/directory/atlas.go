@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/placement"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -46,7 +47,7 @@ func newAtlas(c *chart, site machine.Site, shards int) *Atlas {
 		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
 	}
 	groups := make([][]int, len(c.Groups))
-	all := make([]int, 0, 3*len(c.Groups))
+	all := make([]int, 0, placement.Copies*len(c.Groups))
 	for i, g := range c.Groups {
 		start := len(all)
 		for _, name := range holders(g) {
@@ -54,7 +55,8 @@ func newAtlas(c *chart, site machine.Site, shards int) *Atlas {
 				all = append(all, at)
 			}
 		}
-		if groups[i] = slices.Clip(all[start:]); len(groups[i]) == 0 {
+		groups[i] = slices.Clip(all[start:])
+		if len(groups[i]) == 0 {
 			return nil
 		}
 	}

@@ -145,14 +145,16 @@ func (st *steward) admit() {
 	}
 	st.greeted, st.barring = nil, true
 	st.Barrier(func(err error) {
-		if st.barring = false; err != nil || !st.current() {
+		st.barring = false
+		if err != nil || !st.current() {
 			return
 		}
 		// What these nodes are sent must hold all that was committed before the barrier.
 		st.publish()
 		for i, c := range greeted {
 			if c.ticket == tickets[i] && !c.open {
-				if c.open = true; c.holdings != nil {
+				c.open = true
+				if c.holdings != nil {
 					c.holdings.Revision = 0 // It may have restarted, and count from the start.
 				}
 				st.update(c)

@@ -43,7 +43,7 @@ func (c *convener) tick() {
 	if !c.needed() {
 		return
 	}
-	now, known, seats := c.m.Now(), c.known(), c.seats()
+	now, seats := c.m.Now(), c.seats()
 	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)
 	if remind {
 		c.m.Log().Warn("waiting for the region's directory", "held_by", seats)
@@ -52,31 +52,33 @@ func (c *convener) tick() {
 	if !slices.Contains(seats, c.name) || now.Sub(c.started) < 5*tick {
 		return
 	}
-	var silent []string
-	for _, m := range known {
-		if !c.answered[m.Name] {
-			silent = append(silent, m.Name)
-		}
-	}
-	// Too few nodes to hold a directory may stay silent; but a new region needs all its founders.
-	tolerated := placement.Copies - 1
-	if len(c.near.chart.Members) == 0 {
-		tolerated = 0
-	}
-	if len(silent) <= tolerated && c.heardAll() {
+	silent, tooMany := c.silent()
+	if !tooMany && c.heardAll() {
 		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
 		c.place(seats)
 		return
 	}
-	if c.asking.due(now, beat(len(known))/2) {
+	if c.asking.due(now, beat(len(c.known()))/2) {
 		for _, name := range silent {
 			to, _ := c.Resolve(name)
 			c.ask(to, false)
 		}
 	}
-	if remind && len(silent) > tolerated {
+	if remind && tooMany {
 		c.m.Log().Warn("the directory cannot form until more nodes are up", "silent", len(silent), "such_as", silent[0])
 	}
+}
+
+// silent returns the nodes that have yet to answer. Too few to hold a directory may stay so; but a new
+// region needs all its founders.
+func (c *convener) silent() (names []string, tooMany bool) {
+	for _, m := range c.known() {
+		if !c.answered[m.Name] {
+			names = append(names, m.Name)
+		}
+	}
+	isNew := len(c.near.chart.Members) == 0
+	return names, len(names) >= placement.Copies || isNew && len(names) > 0
 }
 
 // overhear asks for the chart of a node that remembers more than this one.

@@ -33,17 +33,18 @@ type link struct {
 
 func (st *steward) pullFar(now machine.Instant) {
 	l := &st.link
-	if now.Sub(l.heard) < pullGap*3/2 {
-		if l.pulling.due(now, pullGap) {
-			st.pull(l.source)
-		}
-		return
+	switch answers := now.Sub(l.heard) < pullGap*3/2; {
+	case answers && l.pulling.due(now, pullGap):
+		st.pull(l.source)
+	case !answers && l.pulling.due(now, searchGap):
+		st.searchFar()
 	}
-	if !l.pulling.due(now, searchGap) {
-		return
-	}
-	// Any node there can say who leads. Those that hold the directory are asked most.
-	far := st.far.chart
+}
+
+// searchFar asks one more node of the other region, any of which can say who leads there. Those that
+// hold the directory are asked most.
+func (st *steward) searchFar() {
+	l, far := &st.link, st.far.chart
 	var addresses []string
 	for _, name := range holders(findGroup(far, uint32(replica.DirectoryGroup))) {
 		addresses = append(addresses, findMember(far, name).GetPeer())
@@ -54,7 +55,8 @@ func (st *steward) pullFar(now machine.Instant) {
 	if n := uint64(len(far.Members)); n > 0 {
 		addresses = append(addresses, far.Members[st.m.Random()%n].Peer)
 	}
-	if l.turn++; len(addresses) > 0 {
+	l.turn++
+	if len(addresses) > 0 {
 		st.pull(machine.Peer{Site: st.farSite(), Address: addresses[l.turn%len(addresses)]})
 	}
 }
@@ -97,13 +99,17 @@ func (s *Service) receiveFar(from machine.Sender, e *directorypb.Exchange) {
 
 func (st *steward) offered(from machine.Peer, e *directorypb.Exchange) {
 	l, now := &st.link, st.m.Now()
-	if e.Leading {
+	switch {
+	case e.Leading:
 		l.source, l.heard = from, now
-	} else if now.Sub(l.heard) < pullGap || len(e.Deltas) == 0 || e.Deltas[len(e.Deltas)-1].Change.GetVersion() < st.far.chart.Version {
+	case now.Sub(l.heard) < pullGap || len(e.Deltas) == 0:
+		return
+	case e.Deltas[len(e.Deltas)-1].Change.GetVersion() < st.far.chart.Version:
 		return // Only a steward may take a chart back.
 	}
 	before := st.far.edition
-	if st.far.follow(e.Deltas); st.far.edition != before {
+	st.far.follow(e.Deltas)
+	if st.far.edition != before {
 		st.stale, st.unplanned = true, true
 		st.advance()
 	} else if e.Edition != 0 && e.Edition != before && len(e.Deltas) > 0 {

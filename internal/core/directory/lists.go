@@ -1,8 +1,6 @@
 package directory
 
-import (
-	"slices"
-)
+import "slices"
 
 // overlay returns the sorted list with entries added or replaced. It is the same list if there are none.
 func overlay[T any](list, entries []*T, order func(a, b *T) int) []*T {

@@ -126,8 +126,8 @@ func (st *steward) canSpare(m *member, groups []*group) error {
 	for _, g := range groups {
 		voters := st.likelyHolders(g)
 		if down := slices.DeleteFunc(slices.Clone(voters), st.up); 2*len(down) >= len(voters) {
-			return pb.Errorf(pb.Code_CODE_CONFLICT, "shard %d has no leader while %s are down, so its copies cannot be moved: start those nodes first",
-				g.Id, strings.Join(down, " and "))
+			return pb.Errorf(pb.Code_CODE_CONFLICT,
+				"shard %d has no leader while %s are down, so its copies cannot be moved: start those nodes first", g.Id, strings.Join(down, " and "))
 		}
 	}
 	return nil

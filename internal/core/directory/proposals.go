@@ -8,8 +8,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// maxWaiting bounds the commands that are proposed and not applied, and the amendments behind them.
-const maxWaiting = 1024
+// mostWaiting bounds the commands that are proposed and not applied, and the amendments behind them.
+const mostWaiting = 1024
 
 type proposal struct {
 	id   uint64
@@ -27,8 +27,9 @@ type amendment struct {
 
 func (s *Service) propose(c *directorypb.Command, done func(error)) {
 	st, err := s.steward, ErrNotLeader
-	if c.Id = s.random(); st != nil {
-		if len(st.proposals) >= maxWaiting {
+	c.Id = s.random()
+	if st != nil {
+		if len(st.proposals) >= mostWaiting {
 			err = ErrBusy
 		} else if s.state.group.Propose(codec.Encode(c)) == nil {
 			st.proposals = append(st.proposals, proposal{c.Id, done})
@@ -49,7 +50,7 @@ func (st *steward) applied(outcomes []outcome) {
 }
 
 func (st *steward) amend(a amendment) {
-	if len(st.amendments) >= maxWaiting {
+	if len(st.amendments) >= mostWaiting {
 		a.finish(ErrBusy)
 		return
 	}

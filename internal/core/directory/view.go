@@ -1,8 +1,6 @@
 package directory
 
-import (
-	pb "tidewell.dev/homeport/proto/homeportv1"
-)
+import pb "tidewell.dev/homeport/proto/homeportv1"
 
 // view is what other goroutines may read.
 type view struct {
