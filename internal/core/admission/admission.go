@@ -69,7 +69,8 @@ type Conditions struct {
 
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
-	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now(), comfort: comfort{usual: unnoticed, otherwise: unnoticed}}
+	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
+	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, c.pacedLane(restingSparePace)
 	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane(restingExcessPace)}
 	return c
@@ -89,7 +90,8 @@ func (c *Control) finish(cost Cost) {
 
 	conditions := c.conditions()
 	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)
-	if c.contended, c.strained = false, conditions.Strained; c.strained {
+	c.contended, c.strained = false, conditions.Strained
+	if c.strained {
 		factor = hardestBrake
 	}
 	c.Spare.adjust(factor, elapsed)

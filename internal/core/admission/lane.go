@@ -74,7 +74,8 @@ func (l *Lane) serve() {
 	for len(l.line) > 0 && l.flying < l.control.window && l.due() {
 		pop(&l.line)()
 	}
-	if l.serving = false; len(l.line) > 0 {
+	l.serving = false
+	if len(l.line) > 0 {
 		l.control.contended = true
 	}
 }

@@ -134,12 +134,14 @@ func (w *writes) serve() {
 	for len(w.line) > 0 && w.flying < w.control.window {
 		t := pop(&w.line)
 		w.shedLate(t)
-		if t.inLine = false; t.fits() {
+		t.inLine = false
+		if t.fits() {
 			w.admit(t, pop(&t.waiting))
 		}
 		w.place(t)
 	}
-	if w.serving = false; len(w.line) == 0 {
+	w.serving = false
+	if len(w.line) == 0 {
 		w.standing = 0
 	} else {
 		w.standing, w.control.contended = cmp.Or(w.standing, w.control.m.Now()), true
@@ -158,7 +160,8 @@ func (w *writes) admit(t *tenant, next waiter) {
 
 func (w *writes) serveExcess(t *tenant) {
 	w.shedLate(t)
-	if t.inExcess = false; len(t.waiting) > 0 && !t.fits() {
+	t.inExcess = false
+	if len(t.waiting) > 0 && !t.fits() {
 		next := pop(&t.waiting)
 		t.excess += next.cost
 		w.excess.beginAt(w.excessPace(next.cost), next.cost)
@@ -201,7 +204,8 @@ func (w *writes) sweepSoon() {
 			}
 		}
 		w.serve()
-		if w.sweeping = false; waiting {
+		w.sweeping = false
+		if waiting {
 			w.sweepSoon()
 		}
 	})

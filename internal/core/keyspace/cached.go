@@ -28,7 +28,8 @@ func (s *Space) getBeneath(open *layer, key []byte) ([]byte, error) {
 	}
 	spot := s.store.cache.open(open.realm, key)
 	value := spot.get()
-	if spot.close(); value != nil {
+	spot.close()
+	if value != nil {
 		return value, nil
 	}
 	value, err := getSaved(s.store.db, key)

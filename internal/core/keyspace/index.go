@@ -22,7 +22,8 @@ func newIndex(room int) index { return index{slots: make([]slot, 2*room+16)} }
 func (x *index) probe(hash uint32) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
 		for i := int(uint64(hash) * uint64(len(x.slots)) >> 32); yield(&x.slots[i]); {
-			if i++; i == len(x.slots) {
+			i++
+			if i == len(x.slots) {
 				i = 0
 			}
 		}

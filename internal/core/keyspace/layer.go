@@ -37,7 +37,8 @@ type mark struct {
 func (l *layer) find(key []byte) (k ref, hash uint32) {
 	hash = uint32(xxh3.HashSeed(key, l.seed))
 	for s := range l.index.probe(hash) {
-		if k = s.ref; k == 0 || s.hash == hash && bytes.Equal(l.keys.bytes(k), key) {
+		k = s.ref
+		if k == 0 || s.hash == hash && bytes.Equal(l.keys.bytes(k), key) {
 			break
 		}
 	}

@@ -74,7 +74,8 @@ func (m moment) merge(saved *pebble.Iterator, start, end []byte, visit func(key,
 	}
 	saved.First()
 	for changed := takeLeast(cursors); ; {
-		if m.skipDropped(saved); saved.Error() != nil || !saved.Valid() && changed == nil {
+		m.skipDropped(saved)
+		if saved.Error() != nil || !saved.Valid() && changed == nil {
 			return saved.Error()
 		}
 		if saved.Valid() && (changed == nil || bytes.Compare(saved.Key(), changed) < 0) {

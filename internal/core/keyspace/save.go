@@ -91,7 +91,8 @@ func (s *Space) Replace(with *Tables) (err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.follow(s.store.newRealm(), 0); len(s.layers) > 1; {
+	s.follow(s.store.newRealm(), 0)
+	for len(s.layers) > 1 {
 		s.dropOldest()
 	}
 	return nil

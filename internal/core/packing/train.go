@@ -140,7 +140,8 @@ func (h *histogram) costs() *[symbols]float64 {
 	}
 	var costs [symbols]float64
 	for s, count := range h {
-		if costs[s] = longestCode + symbolBits/2; count > 0 {
+		costs[s] = longestCode + symbolBits/2
+		if count > 0 {
 			costs[s] = math.Log2(float64(total) / float64(count))
 		}
 	}

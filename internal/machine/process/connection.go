@@ -96,7 +96,8 @@ func (c *connection) receive() {
 		}
 		t.metrics.topic(f.topic).countReceived(f)
 		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body})
-		if ahead += f.weight(); ahead > readAheadBytes {
+		ahead += f.weight()
+		if ahead > readAheadBytes {
 			t.loop.Call(func() {})
 			ahead = 0
 		}

@@ -53,17 +53,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 
 // admit is the other half.
 func (t *transport) admit(c *connection) error {
-	var h hello
-	err := t.secure(c, tls.Server)
-	if err == nil {
-		h, err = readHello(c.stream)
-	}
-	if err == nil {
-		err = t.check(c, h)
-	}
-	if err == nil && h.ToSite != t.self.Site {
-		err = refusef("%s was expected at %.300s, but %s of %s is there", h.ToSite, h.ToAddress, t.self.Name, t.self.Site)
-	}
+	h, err := t.hear(c)
 	if reason, ok := errors.AsType[refusal](err); ok {
 		_ = writeHello(c.stream, hello{Refusal: string(reason)})
 	}
@@ -90,6 +80,23 @@ func (t *transport) admit(c *connection) error {
 		r.adopt(c)
 	}
 	return nil
+}
+
+// hear returns the dialler's hello, if it is one that this process can accept.
+func (t *transport) hear(c *connection) (h hello, err error) {
+	if err := t.secure(c, tls.Server); err != nil {
+		return h, err
+	}
+	if h, err = readHello(c.stream); err != nil {
+		return h, err
+	}
+	if err := t.check(c, h); err != nil {
+		return h, err
+	}
+	if h.ToSite != t.self.Site {
+		return h, refusef("%s was expected at %.300s, but %s of %s is there", h.ToSite, h.ToAddress, t.self.Name, t.self.Site)
+	}
+	return h, nil
 }
 
 // secure starts the handshake's clock and, if there are keys, puts TLS on the connection.

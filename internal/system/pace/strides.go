@@ -70,7 +70,8 @@ func (r *strideReader) ReadAt(p []byte, offset int64) (int, error) {
 	holds := func() bool { return offset >= r.start && offset+int64(len(p)) <= r.start+int64(len(r.held)) }
 	if !holds() && len(p) < strideBytes {
 		n, err := r.File.ReadAt(r.held[:strideBytes], offset)
-		if r.held, r.start = r.held[:n], offset; err != nil && !errors.Is(err, io.EOF) {
+		r.held, r.start = r.held[:n], offset
+		if err != nil && !errors.Is(err, io.EOF) {
 			r.held = r.held[:0]
 		}
 	}

@@ -29,18 +29,15 @@ const (
 // exception, and gets three threads. There the kernel takes much of both cores, and Go looks at the
 // network only with a thread that has nothing else to do.
 func Govern(ctx context.Context) {
-	g := governor{most: runtime.GOMAXPROCS(0)}
-	g.threads = g.most
-	defer runtime.GOMAXPROCS(g.most)
-	if g.most == 2 && runtime.NumCPU() == 2 {
+	most := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(most)
+	switch {
+	case most > 2:
+		g := governor{most: most, threads: most}
+		g.run(ctx)
+	case most == 2 && runtime.NumCPU() == 2:
 		runtime.GOMAXPROCS(3)
 		<-ctx.Done()
-	}
-	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil && g.most > 2; {
-		time.Sleep(period)
-		took, used := time.Since(began), usage.CPU()-spent
-		began, spent = began.Add(took), spent+used
-		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
 	}
 }
 
@@ -48,6 +45,15 @@ type governor struct {
 	most, threads int
 	periods       int
 	cores         float64 // summed over the periods
+}
+
+func (g *governor) run(ctx context.Context) {
+	for began, spent := time.Now(), usage.CPU(); ctx.Err() == nil; {
+		time.Sleep(period)
+		took, used := time.Since(began), usage.CPU()-spent
+		began, spent = began.Add(took), spent+used
+		runtime.GOMAXPROCS(g.observe(float64(used)/float64(took), took-period))
+	}
 }
 
 // observe takes the cores that were used in one period, and returns the threads for the next.
