@@ -7,6 +7,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 ## The protocol
 
 - [Mirroring a log](log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge
+- [Lag as a proof](lag-as-a-proof.md): one bound in place of five corrections, and what to say when nothing is known
 - [Leases and fencing tokens](leases-and-fencing.md): why an epoch alone cannot stop a stale region
 - [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
 - [A takeover in six seconds](takeover-timing.md): overlapping the silence with the wait for a lease's end

@@ -51,4 +51,6 @@ design does not mention would make a plain version wrong:
 - A region that restarts as a whole has only that tick, from before it died. One that had been dead for 148 s
   reported 0.25 s. So the twin's greeting says how long it has had what the inbox lacks, up to its replay window.
 
+The last two were patches, and still understated: [Lag as a proof](lag-as-a-proof.md) replaced them.
+
 The same lower bound gives a far write its expiry, in the clock of the process that will receive it.

@@ -63,8 +63,8 @@ func (s *session) source() (archive.Cluster, error) {
 		s.note("Warning: no region is serving. What is read may be old, or may turn out to be stranded.")
 		cluster.Regions = s.regions
 	case len(cluster.Regions) == 1 && only.TenantsOwned < only.Tenants && only.Link.GetLagSeconds() > caughtUp:
-		s.note("Warning: only %s is read, and its copy of %s's tenants is %s old.",
-			only.Region.Name(), only.Region.Other().Name(), seconds(only.Link.LagSeconds))
+		s.note("Warning: only %s is read, and the age of its copy of %s's tenants is %s.",
+			only.Region.Name(), only.Region.Other().Name(), lag(only.Link.LagSeconds))
 	}
 	return cluster, nil
 }

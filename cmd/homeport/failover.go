@@ -62,8 +62,12 @@ func describePlan(plan *pb.FailoverPlan) string {
 			tenants += fmt.Sprintf(", ... (homeport tenant list --owner %s)", from)
 		}
 	}
-	text := fmt.Sprintf("%s would take over from %s.\n  Moves:    %s\n  At risk:  what %s acknowledged in the last %s; %s known to be missing\n",
-		plan.From.Other().Name(), from, tenants, from, seconds(plan.SecondsAtRisk), count(plan.EventsAtRisk, "event"))
+	when := "at any time, since the lag is unknown"
+	if pb.LagKnown(plan.SecondsAtRisk) {
+		when = "in the last " + seconds(plan.SecondsAtRisk)
+	}
+	text := fmt.Sprintf("%s would take over from %s.\n  Moves:    %s\n  At risk:  what %s acknowledged %s; %s known to be missing\n",
+		plan.From.Other().Name(), from, tenants, from, when, count(plan.EventsAtRisk, "event"))
 	for _, warning := range plan.Warnings {
 		text += "  Warning:  " + warning + "\n"
 	}

@@ -65,6 +65,14 @@ func seconds(s float64) string {
 	return (time.Duration(s) * time.Second).String()
 }
 
+// lag is seconds, for a lag, which may be unknown.
+func lag(s float64) string {
+	if !pb.LagKnown(s) {
+		return "unknown"
+	}
+	return seconds(s)
+}
+
 func moment(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04:05Z") }
 
 // describeOps names the first operation of a write, and counts the rest.

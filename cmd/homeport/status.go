@@ -20,8 +20,9 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show both regions, what is wrong, and what to do next",
 		Long: `Asks each region how it is. A region is serving, fenced (it may not write), or rejoining (it was taken
-over and is catching up). Lag is the age of what it has received from the other; backlog is the
-events that it has yet to send. The command fails only if no region answers.`,
+over and is catching up). Lag is the age of what it has received from the other, and is unknown
+to a region that has restarted and not yet heard from it; backlog is the events that it has yet to
+send. The command fails only if no region answers.`,
 		Example: `  homeport status
   homeport status --wait 5m && homeport failback --to east
   homeport status --region west --shards`,
@@ -83,7 +84,7 @@ func (regions statuses) print(s *session, shards bool) error {
 			summary.Shards = nil
 		}
 		table.row(summary, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-			link, seconds(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
+			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
 		if len(r.NodesSilent) > 0 {
 			notes = append(notes, fmt.Sprintf("  %s: no answer from %s", a.region.Name(), strings.Join(r.NodesSilent, ", ")))
 		}
@@ -116,7 +117,7 @@ func (regions statuses) printShards(s *session) error {
 	for _, a := range regions {
 		for _, r := range a.value.GetShards() {
 			table.row(r, a.region, r.Shard, r.Leader, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-				seconds(r.LagSeconds), number(r.BacklogEvents), number(r.StrandedOpen))
+				lag(r.LagSeconds), number(r.BacklogEvents), number(r.StrandedOpen))
 		}
 	}
 	return table.end("No shard reported.", nil)

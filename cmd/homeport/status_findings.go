@@ -34,6 +34,7 @@ var findings = []finding{
 	{func(r, _ *pb.StatusResponse) bool { return r.Deposed.Valid() }, "%s and %s are finishing a rejoin; they need only time.", "region-back"},
 	{func(r, _ *pb.StatusResponse) bool { return r.ShardsSilent > 0 }, "%[1]s has shards with no leader.", "disk-lost"},
 	{func(r, _ *pb.StatusResponse) bool { return halted(r) }, "%[1]s has a shard that has halted.", "shard-halted"},
+	{func(r, _ *pb.StatusResponse) bool { return r.GetLink().GetLagUnknown() }, "%s does not yet know how far behind %s it is.", "link-cut"},
 	{func(r, _ *pb.StatusResponse) bool { return r.GetLink().GetLagSeconds() > caughtUp }, "%s is behind %s.", "link-cut"},
 }
 

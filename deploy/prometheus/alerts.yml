@@ -48,7 +48,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind, with the link up."
+          summary: "{{ $labels.site }} is {{ if lt $value 1e9 }}{{ $value | humanizeDuration }}{{ else }}an unknown time{{ end }} behind, with the link up."
           runbook: docs/runbooks/link-cut.md
 
       - alert: HomeportStrandedWrites

@@ -62,6 +62,21 @@ tests:
           - exp_labels: {severity: ticket, site: east}
             exp_annotations: {summary: "east is 15m 0s behind, with the link up.", runbook: docs/runbooks/link-cut.md}
 
+  - name: a lag that no node knows is high, and one that only one node does not know is not
+    interval: 1m
+    input_series:
+      - {series: 'homeport_region_link_up{site="east",instance="e0"}', values: 1x12}
+      - {series: 'homeport_region_link_up{site="west",instance="w0"}', values: 1x12}
+      - {series: 'homeport_region_lag_seconds{site="east",instance="e0"}', values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf}
+      - {series: 'homeport_region_lag_seconds{site="west",instance="w0"}', values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf}
+      - {series: 'homeport_region_lag_seconds{site="west",instance="w1"}', values: 0.1x12}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: HomeportLagHigh
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: east}
+            exp_annotations: {summary: "east is an unknown time behind, with the link up.", runbook: docs/runbooks/link-cut.md}
+
   - name: a region comes back fenced, rejoins, and leaves a ledger
     interval: 1m
     input_series:

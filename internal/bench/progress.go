@@ -25,6 +25,8 @@ func (r *run) describeRegions() string {
 			return region.Name() + " silent"
 		case s.State != "serving":
 			return region.Name() + " " + s.State
+		case s.Link.GetLagUnknown():
+			return region.Name() + " lag unknown"
 		}
 		return fmt.Sprintf("%s lag %.2f s backlog %d", region.Name(), s.Link.GetLagSeconds(), s.Link.GetBacklogEvents())
 	}

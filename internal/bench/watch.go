@@ -75,10 +75,15 @@ func alone(s *pb.StatusResponse) bool {
 }
 
 func (r *run) keep(region pb.Region, s *pb.StatusResponse) {
+	kept := results.Status{
+		Region: region.Name(), State: s.GetState(), Deposed: s.GetDeposed().Name(), Alone: alone(s),
+		LinkUp: s.GetLink().GetUp(), LagUnknown: s.GetLink().GetLagUnknown(), Backlog: s.GetLink().GetBacklogEvents(),
+	}
+	if !kept.LagUnknown {
+		kept.LagSeconds = s.GetLink().GetLagSeconds()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.raw.Statuses = append(r.raw.Statuses, results.Status{
-		At: r.now().Round(time.Millisecond).Seconds(), Region: region.Name(), State: s.GetState(), Deposed: s.GetDeposed().Name(), Alone: alone(s),
-		LinkUp: s.GetLink().GetUp(), LagSeconds: s.GetLink().GetLagSeconds(), Backlog: s.GetLink().GetBacklogEvents(),
-	})
+	kept.At = r.now().Round(time.Millisecond).Seconds()
+	r.raw.Statuses = append(r.raw.Statuses, kept)
 }

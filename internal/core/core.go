@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -142,6 +143,9 @@ func (c *Core) Vitals() Vitals {
 	}
 	return v
 }
+
+// Copies visits this node's copies of shards, for a look inside. It runs on the loop.
+func (c *Core) Copies(visit func(*shard.Shard) bool) { c.router.Copies(visit) }
 
 // Close closes the store. It runs on the loop, and nothing may run there after it.
 func (c *Core) Close() error { return c.host.Close() }

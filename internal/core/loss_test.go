@@ -162,80 +162,6 @@ func TestAnUncommittedWriteDoesNotTakeALostOnesToken(t *testing.T) {
 	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", lost.Token))
 }
 
-func TestANodeThatRestartsDuringACutKnowsHowOldItIs(t *testing.T) {
-	c := newCluster(t, manualFailover)
-	c.create("acme", east)
-	began := c.Now()
-	c.cut()
-	for _, n := range c.nodes[east] {
-		c.Run(4 * time.Second)
-		c.restartNode(east, n)
-		for range 40 {
-			c.Run(250 * time.Millisecond)
-			least := (c.Now() - began - time.Second).Seconds()
-			for _, leader := range c.nodes[east] {
-				for _, s := range leader.core.Vitals().Led {
-					if s.LagSeconds < least {
-						t.Fatalf("%s reports %.1f s of lag, after more than %.1f s of a cut", leader.name, s.LagSeconds, least)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestARegionThatRestartsLearnsHowFarBehindItIs(t *testing.T) {
-	const away = 100 * time.Second
-	c := newCluster(t, manualFailover)
-	c.create("acme", west)
-	disks := c.disks(east)
-	c.kill(east)
-	c.Run(5 * time.Second)
-	c.must(west, put("acme", "a", "1", ""))
-	c.Run(away)
-	c.restartWith(east, disks)
-	most := 0.0
-	for range 2000 {
-		c.Run(5 * time.Millisecond)
-		for _, n := range c.nodes[east] {
-			for _, s := range n.core.Vitals().Led {
-				most = max(most, s.LagSeconds)
-			}
-		}
-	}
-	if most < (away-25*time.Second).Seconds() || most > (away+15*time.Second).Seconds() {
-		t.Fatalf("East lacked a write for %v, and reported at most %.1f s of lag", away, most)
-	}
-	c.converge()
-}
-
-func TestARegionThatRestartsNeverClaimsToBeFresh(t *testing.T) {
-	const away = 30 * time.Second
-	c := newCluster(t, manualFailover)
-	setClocks := func(region pb.Region) {
-		for _, n := range c.nodes[region] {
-			n.machine.WallError = c.Now() - time.Duration(n.machine.Now())
-		}
-	}
-	setClocks(west)
-	c.create("acme", west)
-	c.must(west, put("acme", "a", "1", ""))
-	c.Run(90 * time.Second) // until every copy has made a checkpoint
-	disks := c.disks(east)
-	c.kill(east)
-	c.Run(away)
-	c.sever()
-	c.restartWith(east, disks)
-	setClocks(east)
-	for range 300 {
-		status := c.doAt(c.nodes[east][0], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
-		if lag := status.GetLink().GetLagSeconds(); status != nil && lag < away.Seconds() {
-			t.Fatalf("East was away for %v, and reports %.1f s of lag", away, lag)
-		}
-		c.Run(10 * time.Millisecond)
-	}
-}
-
 func readLog(after uint64, mark string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east, Shard: pb.ShardOf("acme", 2), After: &after, Mark: mark}}}
 }
@@ -276,20 +202,5 @@ func TestALogsReaderIsToldThatAReseedRewoundIt(t *testing.T) {
 	c.converge()
 	for _, region := range []pb.Region{east, west} {
 		c.expect(pb.Code_CODE_LOST, region, readLog(page.End, page.Mark))
-	}
-}
-
-func TestShardsWithoutALeaderAreLagging(t *testing.T) {
-	t.Parallel()
-	for left := range 3 { // the leader, and its followers
-		t.Run(fmt.Sprint(left), func(t *testing.T) {
-			c := newCluster(t, manualFailover)
-			c.nodes[west][(left+1)%3].machine.Pause()
-			c.nodes[west][(left+2)%3].machine.Pause()
-			c.Run(10 * time.Second)
-			if lag := c.doAt(c.nodes[west][left], &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().Link.LagSeconds; lag < 8 {
-				t.Fatalf("west has received nothing for 10 s, and reports %.1f s of lag", lag)
-			}
-		})
 	}
 }

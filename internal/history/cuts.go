@@ -59,7 +59,7 @@ func (c *checker) checkCutReported(cut *Fault, calls []*Call) {
 		}
 		if status.Link.GetUp() {
 			c.violate(ruleCutReported, "the link is reported up", cut, call)
-		} else if status.ShardsSilent == 0 && status.Link.GetLagSeconds() < (call.Start-cut.Start-cutNoticedWithin).Seconds() {
+		} else if status.Link.GetLagSeconds() < (call.Start - cut.Start - cutNoticedWithin).Seconds() {
 			c.violate(ruleCutReported, "the lag is less than the cut is old", cut, call)
 		}
 	}

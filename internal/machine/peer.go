@@ -58,6 +58,7 @@ const (
 	TopicFarWrite   Topic = 11 // writes forwarded over the link
 	TopicSeed       Topic = 12 // a shard's snapshot on the link
 	TopicFarView    Topic = 13 // an operator's questions to the other region
+	TopicMarks      Topic = 14 // what a shard's copies know of its lag
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.

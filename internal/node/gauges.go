@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -108,8 +109,16 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
-	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is.", status.Link.GetLagSeconds())
+	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", lag(status.Link))
 	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
+}
+
+// lag is infinite when unknown, which passes every threshold and leaves a gap in a graph.
+func lag(link *pb.Link) float64 {
+	if link.GetLagUnknown() {
+		return math.Inf(1)
+	}
+	return link.GetLagSeconds()
 }
 
 func (s sink) node(v *core.Vitals) {

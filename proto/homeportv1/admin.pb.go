@@ -1086,10 +1086,13 @@ func (x *StatusResponse) GetNodesSilent() []string {
 }
 
 type Link struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Up            bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
-	LagSeconds    float64                `protobuf:"fixed64,2,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	BacklogEvents uint64                 `protobuf:"varint,3,opt,name=backlog_events,json=backlogEvents,proto3" json:"backlog_events,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
+	// The region has all that the other had written this long ago. It may overstate, and never understates.
+	LagSeconds    float64 `protobuf:"fixed64,2,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	BacklogEvents uint64  `protobuf:"varint,3,opt,name=backlog_events,json=backlogEvents,proto3" json:"backlog_events,omitempty"`
+	// Nothing is known of some shard's lag, so lag_seconds is 1,000,000,000: longer than any cluster has run.
+	LagUnknown    bool `protobuf:"varint,4,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1148,13 @@ func (x *Link) GetBacklogEvents() uint64 {
 	return 0
 }
 
+func (x *Link) GetLagUnknown() bool {
+	if x != nil {
+		return x.LagUnknown
+	}
+	return false
+}
+
 // ShardStatus is a shard as its leader sees it.
 type ShardStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,8 +1170,9 @@ type ShardStatus struct {
 	Tenants      uint64 `protobuf:"varint,7,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	TenantsOwned uint64 `protobuf:"varint,8,opt,name=tenants_owned,json=tenantsOwned,proto3" json:"tenants_owned,omitempty"`
 	// Owned here, with their home in the other region.
-	TenantsAway   uint64  `protobuf:"varint,9,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
-	StrandedOpen  uint64  `protobuf:"varint,10,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	TenantsAway  uint64 `protobuf:"varint,9,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
+	StrandedOpen uint64 `protobuf:"varint,10,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	// As in Link: 1,000,000,000 if it is unknown.
 	LagSeconds    float64 `protobuf:"fixed64,11,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	BacklogEvents uint64  `protobuf:"varint,12,opt,name=backlog_events,json=backlogEvents,proto3" json:"backlog_events,omitempty"`
 	// Entries that the other region is known to have written and that have not arrived.
@@ -1717,7 +1728,7 @@ type FailoverPlan struct {
 	Tenants uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	// Writes known to exist there that have not arrived here.
 	EventsAtRisk uint64 `protobuf:"varint,3,opt,name=events_at_risk,json=eventsAtRisk,proto3" json:"events_at_risk,omitempty"`
-	// Anything written there in this many last seconds may be stranded.
+	// Anything written there in this many last seconds may be stranded. As with lag, 1,000,000,000 if it is unknown.
 	SecondsAtRisk    float64  `protobuf:"fixed64,4,opt,name=seconds_at_risk,json=secondsAtRisk,proto3" json:"seconds_at_risk,omitempty"`
 	NeedsConfirmDown bool     `protobuf:"varint,5,opt,name=needs_confirm_down,json=needsConfirmDown,proto3" json:"needs_confirm_down,omitempty"`
 	Warnings         []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -2913,12 +2924,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\r \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x0e \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12!\n" +
 	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\x12!\n" +
-	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\"^\n" +
+	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\"\x7f\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
 	"lagSeconds\x12%\n" +
-	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\"\xeb\x03\n" +
+	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
+	"\vlag_unknown\x18\x04 \x01(\bR\n" +
+	"lagUnknown\"\xeb\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +

@@ -211,7 +211,7 @@ var mutants = []mutant{
 	},
 	{
 		"report no lag while the log is idle",
-		[]edit{{"mirror/lag.go", "{ return max(0, now.Sub(l.counted)) }", "{ return max(0, now.Sub(l.counted)) * time.Duration(min(len(l.waiting), 1)) }"}},
+		[]edit{{"mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
 		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
 	},
 

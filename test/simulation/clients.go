@@ -44,6 +44,9 @@ func (c *clients) send(region pb.Region, request *pb.Request, done func(*history
 
 func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.Call)) *history.Call {
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.name, Request: request}
+	if request.GetStatus() != nil {
+		done = c.r.checkingLag(call, done)
+	}
 	p.unanswered = append(p.unanswered, pending{call, done})
 	p.machine.Post(func() {
 		p.core.Submit(actor, []*pb.Request{request.CloneVT()}, func(response *pb.Response) { c.answer(p, call, response) })
@@ -69,6 +72,7 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 	call.End, call.Response = c.r.world.Now(), response.CloneVT()
 	encoded, _ := response.MarshalVT()
 	c.r.traceBytes(encoded)
+	c.r.noteWritten(call)
 	if response.GetCommit() != nil && !p.relaying {
 		c.r.firstHand = append(c.r.firstHand, call)
 	}

@@ -104,7 +104,7 @@ func (r *run) start(p *process) {
 			return
 		}
 		var err error
-		if p.core, err = core.Start(tapped{m, &p.relaying}, r.config(p)); err != nil {
+		if p.core, err = core.Start(tapped{m, r, p}, r.config(p)); err != nil {
 			r.failf("%s did not start: %w", p.name, err)
 		}
 	})

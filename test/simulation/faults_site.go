@@ -66,6 +66,7 @@ func (f *fault) loseRegionDisks() {
 		f.noteLasting(history.OldDisks, f.region)
 	}
 	f.down(f.nodes[f.region]...)
+	f.truth.disksLost[f.region] = f.world.Now()
 	for _, p := range f.nodes[f.region] {
 		p.swapDisk(empty)
 	}

@@ -109,16 +109,20 @@ func (r *run) agree(nodes []*process, read *pb.Request) error {
 	return nil
 }
 
-// tapped is a machine that says when it is handling an answer from another node.
+// tapped is a machine that tells the run what its process receives.
 type tapped struct {
 	machine.Machine
-	relaying *bool
+	r *run
+	p *process
 }
 
 func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)) {
 	t.Machine.Handle(topic, func(from machine.Sender, body []byte) {
-		*t.relaying = topic == machine.TopicCall || topic == machine.TopicFarWrite
+		if from.Site == machine.Site(t.p.region().Other()) {
+			t.r.truth.heard[t.p.region()] = t.r.world.Now()
+		}
+		t.p.relaying = topic == machine.TopicCall || topic == machine.TopicFarWrite
 		receive(from, body)
-		*t.relaying = false
+		t.p.relaying = false
 	})
 }

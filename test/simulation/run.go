@@ -55,6 +55,7 @@ type run struct {
 	history *history.History
 	trace   trace
 	fences
+	truth truth
 	mixed time.Duration
 	// lasting is the faults that end only when the cluster has recovered.
 	lasting []*history.Fault
@@ -97,6 +98,7 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
+		truth:  newTruth(),
 		fences: fences{ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{}},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
@@ -150,6 +152,7 @@ func (r *run) suffer() {
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
 	r.watch()
+	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
 	r.clients.start()
 	r.world.Run(r.duration)
 	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })

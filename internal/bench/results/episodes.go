@@ -120,7 +120,7 @@ func (r *Raw) death(before []Status, decided Status) float64 {
 	heard := decided.At
 	var served, answered, latest Status // of the deposed region
 	for _, s := range before {
-		if s.Region == decided.Region && s.LinkUp {
+		if s.Region == decided.Region && s.LinkUp && !s.LagUnknown {
 			heard = s.At - s.LagSeconds
 		}
 		if s.Region != decided.Deposed {

@@ -59,4 +59,4 @@ func takenOver(statuses []Status) bool {
 // normalLagSeconds is the most lag that counts as having caught up.
 const normalLagSeconds = 0.3
 
-func (s Status) behind() bool { return !s.LinkUp || s.LagSeconds > normalLagSeconds }
+func (s Status) behind() bool { return !s.LinkUp || s.LagUnknown || s.LagSeconds > normalLagSeconds }

@@ -27,12 +27,12 @@ type line struct {
 
 // Plot draws the run as SVG.
 func (r *Raw) Plot() []byte {
-	lag, backlog := func(s Status) float64 { return 1000 * s.LagSeconds }, func(s Status) float64 { return float64(s.Backlog) }
+	backlog := func(s Status) float64 { return float64(s.Backlog) }
 	panels := []panel{
 		{"Latency, p99 of each second (ms)", true, []line{
 			{"far write", pink, r.p99s(FarWrite)}, {"read", green, r.p99s(Read)}, {"write", blue, r.p99s(Write)}}},
 		{"Lag (ms)", true, []line{
-			{"east reports", pink, r.reported("east", lag)}, {"west reports", orange, r.reported("west", lag)},
+			{"east reports", pink, r.reported("east", Status.lagMs)}, {"west reports", orange, r.reported("west", Status.lagMs)},
 			{"measured p99, by time of the write", blue, r.p99s(Lag)}}},
 		{"Backlog (events)", false, []line{{"east", pink, r.reported("east", backlog)}, {"west", orange, r.reported("west", backlog)}}},
 		{"Operations a second", false, []line{
@@ -51,6 +51,13 @@ func (r *Raw) Plot() []byte {
 	}
 	c.add(`<text x="%d" y="%d" text-anchor="middle">seconds</text></svg>`, (plotLeft+plotRight)/2, bottom+36)
 	return c.Bytes()
+}
+
+func (s Status) lagMs() float64 {
+	if s.LagUnknown {
+		return math.NaN()
+	}
+	return 1000 * s.LagSeconds
 }
 
 func (r *Raw) p99s(series Series) []float64 {

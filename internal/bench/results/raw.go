@@ -87,8 +87,10 @@ type Status struct {
 	State      string  `json:"state,omitempty"`
 	LinkUp     bool    `json:"link_up,omitempty"`
 	LagSeconds float64 `json:"lag_seconds,omitempty"`
-	Backlog    uint64  `json:"backlog,omitempty"`
-	Deposed    string  `json:"deposed,omitempty"`
+	// LagUnknown means that the region gave only a bound, which LagSeconds leaves out.
+	LagUnknown bool   `json:"lag_unknown,omitempty"`
+	Backlog    uint64 `json:"backlog,omitempty"`
+	Deposed    string `json:"deposed,omitempty"`
 	// Alone means that the region has taken over, and owns every tenant.
 	Alone bool `json:"alone,omitempty"`
 }

@@ -62,6 +62,8 @@ type Phase struct {
 	// As the regions' status reported them.
 	PeakLagSeconds float64 `json:"peak_lag_seconds"`
 	PeakBacklog    uint64  `json:"peak_backlog_events"`
+	// LagUnknown says that some status did not know its lag, so the true peak may be higher.
+	LagUnknown bool `json:"lag_unknown,omitempty"`
 
 	GeneratorLateMs    Percentiles `json:"generator_late_ms"`
 	GeneratorCoresBusy float64     `json:"generator_cores_busy"`
@@ -112,6 +114,7 @@ func (r *Raw) phase(i int) Phase {
 	}
 	for _, s := range r.statusesBetween(from, to) {
 		p.PeakLagSeconds, p.PeakBacklog = max(p.PeakLagSeconds, s.LagSeconds), max(p.PeakBacklog, s.Backlog)
+		p.LagUnknown = p.LagUnknown || s.LagUnknown
 	}
 	r.judgeGenerators(&p, i)
 	return p

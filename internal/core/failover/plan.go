@@ -22,6 +22,7 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 	rules := standing.Deposed == survivor.Other()
 	plan := &pb.FailoverPlan{
 		From:             survivor.Other(),
+		SecondsAtRisk:    pb.LagSecondsOf(shards),
 		NeedsConfirmDown: !rules && (standing.Witness != "up" || standing.Deposed == survivor),
 	}
 	silent := 0
@@ -31,7 +32,6 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 		}
 		plan.Tenants += s.GetTenants() - s.GetTenantsOwned()
 		plan.EventsAtRisk += s.GetMissingEvents()
-		plan.SecondsAtRisk = max(plan.SecondsAtRisk, s.GetLagSeconds())
 	}
 	here, there := survivor.Name(), survivor.Other().Name()
 	warn := func(applies bool, format string, args ...any) {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/directory"
@@ -17,14 +16,9 @@ type link struct {
 	partner machine.Peer
 	// probed is when the latest probe that got an answer was sent.
 	probed machine.Instant
-	// told is when its neighbours last saw the link, for a node that has started since.
-	told machine.Instant
 }
 
 func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.probed) < linkTimeout }
-
-// seen returns when the link was last known to be up, or zero.
-func (l *link) seen() machine.Instant { return cmp.Or(l.probed, l.told) }
 
 // targets returns whom the node of that rank in its region should probe.
 func (l *link) targets(now machine.Instant, rank int, far *directory.Atlas) []machine.Peer {

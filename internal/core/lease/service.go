@@ -20,7 +20,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/directory"
@@ -61,7 +60,7 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s.publish()
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
 	machine.Receive(m, machine.TopicGrant, s.receiveFar)
-	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease and news of the link by then
+	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then
 	machine.Every(m, beat, s.tick)
 	return s
 }
@@ -86,7 +85,7 @@ func (s *Service) Standing() Standing {
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
-		LinkUp: v.link.up(s.m.Now()), LinkSeen: v.link.seen(), Witness: witness,
+		LinkUp: v.link.up(s.m.Now()), Witness: witness,
 	}
 }
 
@@ -142,9 +141,6 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_ShareAsk:
 		share.learn(body.ShareAsk.GetReign())
 		offer := share.offer(s.m.Now(), body.ShareAsk)
-		if seen := s.view.link.seen(); seen != 0 {
-			offer.LinkSilence = int64(s.m.Now().Sub(seen))
-		}
 		if s.leadership() != nil {
 			offer.Bulletin = share.bulletin
 		}
@@ -152,9 +148,6 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_Share:
 		if s.stamped(body.Share.GetAsked()) {
 			share.accept(body.Share)
-			if silence := time.Duration(body.Share.GetLinkSilence()); silence > 0 && s.view.link.told == 0 {
-				s.view.link.told = s.m.Now().Add(-silence)
-			}
 		}
 	case *leasepb.Envelope_Nudge:
 		s.askShare(from.Peer)

@@ -1,9 +1,6 @@
 package lease
 
-import (
-	"tidewell.dev/homeport/internal/machine"
-	pb "tidewell.dev/homeport/proto/homeportv1"
-)
+import pb "tidewell.dev/homeport/proto/homeportv1"
 
 // Standing is what a node knows of its region's right to write. It may be out of date; only
 // Holder.Holds may decide that a write is acknowledged.
@@ -28,9 +25,6 @@ type Standing struct {
 	Vouched bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
-	// LinkSeen is when the latest answered probe was sent: a neighbour's, if none of this node's has
-	// been answered. It is zero if none is known.
-	LinkSeen machine.Instant
 	// Witness is "up", "down" or "none".
 	Witness string
 }

@@ -34,7 +34,7 @@ func (s *stream) owed() float64 {
 	if !s.flowing() && a.CutOpen() && s.heardWithin(lostAfter) {
 		return 0 // the twin is back, and undoing
 	}
-	if !s.flowing() || s.lag.at(now) < searchAfter {
+	if !s.flowing() || s.marks.lag(now) < searchAfter {
 		*d = drain{began: now}
 		return 0
 	}

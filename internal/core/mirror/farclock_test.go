@@ -39,16 +39,3 @@ func TestTheFarClockIsNeverOverestimated(t *testing.T) {
 		}
 	})
 }
-
-func TestAHeartbeatThatWasHeldUpIsKnownToBeOld(t *testing.T) {
-	const oneWay, there = 35 * time.Millisecond, machine.Instant(time.Hour)
-	var c farClock
-	c.observe(1, there, machine.Instant(oneWay))
-	c.observeRoundTrip(2 * oneWay)
-	c.observeRoundTrip(5 * time.Second)
-	sent, arrived := machine.Instant(time.Second), machine.Instant(4*time.Second)
-	c.observe(1, there+sent, arrived)
-	if off := c.when(there+sent, arrived).Sub(sent); off.Abs() > arrived.Sub(0)/driftShare {
-		t.Fatalf("its sending is dated %v wrong", off)
-	}
-}

@@ -56,23 +56,28 @@ type Mirror struct {
 	// Met tells that a shard has just become Linked.
 	Met func(shard uint32)
 
-	copies  int       // of shards, on this node
-	streams []*stream // by shard number
+	copies  map[uint32]*marks // of the shards on this node
+	streams []*stream         // by shard number
 	peers   []*peer
 	readers readers
 	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
 	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
+	near    *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
 }
 
 // New starts a node's end of the link.
 func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control, readers: readers{m: m}}
+	mr.copies = map[uint32]*marks{}
+	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
 	machine.Every(m, pulsePeriod, mr.pulse)
 	machine.Every(m, probePeriod, mr.probe)
+	machine.Every(m, marksPeriod, mr.askMarks)
+	machine.Every(m, confirmPeriod, mr.confirmLeads)
 	return mr
 }
 
@@ -89,10 +94,10 @@ func (mr *Mirror) stream(id uint32) *stream {
 }
 
 // Opened tells of a new copy of a shard on this node.
-func (mr *Mirror) Opened() { mr.copies++ }
+func (mr *Mirror) Opened(sh *shard.Shard) { mr.copies[sh.ID] = &marks{shard: sh} }
 
 // Closed implements shard.Observer, as do Changed and Applied.
-func (mr *Mirror) Closed(*shard.Shard) { mr.copies-- }
+func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.copies, sh.ID) }
 
 func (mr *Mirror) Changed(sh *shard.Shard) {
 	i, had := mr.find(sh.ID)
@@ -134,12 +139,12 @@ func (mr *Mirror) Linked(id uint32) bool {
 	return s != nil && s.flowing()
 }
 
-// Report describes a shard, with what concerns the link if this node leads it.
+// Report describes a copy: its own lag, and the rest of what concerns the link if this node leads it.
 func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report, a := sh.Report(), sh.Account()
+	report.LagSeconds = mr.copies[sh.ID].lag(mr.m.Now()).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
 		report.Linked = s.heardWithin(lostAfter)
-		report.LagSeconds = s.lag.at(mr.m.Now()).Seconds()
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
 		report.MissingEvents = max(s.twinEnd, a.Inbox.End) - a.Inbox.End
 		report.Settled = s.settled()

@@ -113,14 +113,14 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	}
 	p, now := mr.peer(from.Peer), mr.m.Now()
 	p.clock.observe(from.Life, machine.Instant(e.Clock), now)
-	if e.YourLife == mr.m.Self().Life {
-		p.clock.observeRoundTrip(now.Sub(machine.Instant(e.YourClock)))
-	}
 	p.hearProbe(&e)
-	sent := p.clock.when(machine.Instant(e.Clock), now)
+	sent := dating{theirs: machine.Instant(e.Clock)}
+	if e.YourLife == mr.m.Self().Life {
+		sent.ours = machine.Instant(e.YourClock)
+	}
 	for _, h := range e.Hellos {
 		if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {
-			s.hearHello(p, h)
+			s.hearHello(p, h, sent)
 		}
 	}
 	for _, b := range e.Beats {

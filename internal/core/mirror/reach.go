@@ -31,24 +31,41 @@ func copiesOf(atlas *directory.Atlas, id replica.GroupID) []int {
 	return nil
 }
 
-func (mr *Mirror) probe() {
-	near, far := mr.geography.Near(), mr.geography.Far()
+// sharers returns the members of an atlas, near or far, that hold any of the groups.
+func sharers(atlas *directory.Atlas, groups []replica.GroupID) (peers []machine.Peer) {
+	var members []int
+	for _, id := range groups {
+		members = append(members, copiesOf(atlas, id)...)
+	}
+	slices.Sort(members)
+	for _, member := range slices.Compact(members) {
+		peers = append(peers, atlas.Members[member].Peer)
+	}
+	return peers
+}
+
+// placed returns the shards that are placed on this node, and whether the directory is.
+func (mr *Mirror) placed() (shards []replica.GroupID, seated bool) {
+	near := mr.geography.Near()
 	if near == nil {
-		return
+		return nil, false
 	}
 	self := slices.IndexFunc(near.Members, func(m directory.Member) bool { return m.Name == mr.m.Self().Name })
-	var partners []int
-	for id := range replica.GroupID(len(near.Shards)) {
-		if slices.Contains(near.Shards[id], self) {
-			partners = append(partners, copiesOf(far, id)...)
+	for id, copies := range near.Shards {
+		if slices.Contains(copies, self) {
+			shards = append(shards, replica.GroupID(id))
 		}
 	}
-	if slices.Contains(near.Directory, self) {
-		partners = append(partners, copiesOf(far, replica.DirectoryGroup)...)
+	return shards, slices.Contains(near.Directory, self)
+}
+
+func (mr *Mirror) probe() {
+	groups, seated := mr.placed()
+	if seated {
+		groups = append(groups, replica.DirectoryGroup)
 	}
-	slices.Sort(partners)
-	for _, member := range slices.Compact(partners) {
-		mr.peer(far.Members[member].Peer).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true})
+	for _, address := range sharers(mr.geography.Far(), groups) {
+		mr.peer(address).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true})
 	}
 }
 

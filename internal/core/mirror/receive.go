@@ -30,20 +30,19 @@ type receiver struct {
 	proposals int
 	// fresh counts the entries that the twin was seen to write, less those that went by the live lane.
 	fresh uint64
-	seen  heartbeat
+	seen  mark
 
 	drain drain
 
 	// acknowledged is the end of the inbox as the twin was last told.
 	acknowledged uint64
 	gap          *mirrorpb.Gap
-	lag          lag
 }
 
 // watch follows the end of the twin's log. What it wrote during a silence is backlog, unless it is little.
-func (s *stream) watch(h heartbeat) {
+func (s *stream) watch(h mark) {
 	switch {
-	case h.sent.Sub(s.seen.sent) > searchAfter:
+	case h.at.Sub(s.seen.at) > searchAfter:
 		s.fresh, s.seen = 0, h
 		if end := s.shard.Account().Inbox.End; end <= h.end && h.end <= end+shortBacklog {
 			s.fresh = h.end - end

@@ -23,6 +23,9 @@ type stream struct {
 	raftTerm uint64
 	began    machine.Instant
 	ended    bool
+	marks    *marks
+	// unrivalledUntil is the soonest that another copy could have been elected.
+	unrivalledUntil machine.Instant
 	// The shard as it was when last looked at, to notice a change.
 	posture posture
 
@@ -58,19 +61,11 @@ func postureOf(a *ownership.Account) posture {
 func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
-	s.lag.counted = now.Add(-sh.Lag())
-	s.countSilence(mr.lease.Standing())
+	s.marks = mr.copies[sh.ID]
 	s.ticked, s.drain.began = now, now
 	s.resetSender()
+	s.m.Soon(s.confirmLead)
 	return s
-}
-
-// countSilence corrects the lag that the last leader recorded, which may be a tick old: this node, or
-// its neighbours, have watched the link meanwhile.
-func (s *stream) countSilence(standing lease.Standing) {
-	if s.peer == nil && !standing.LinkUp && standing.LinkSeen != 0 {
-		s.lag.counted = min(s.lag.counted, standing.LinkSeen)
-	}
 }
 
 func (s *stream) end() {
@@ -109,7 +104,7 @@ func (s *stream) applied(appended [][]byte) {
 	a := s.shard.Account()
 	if now := postureOf(a); now != s.posture {
 		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
-		s.posture, s.agreed, s.lag.waiting = now, false, nil
+		s.posture, s.agreed = now, false
 		s.dropHeld()
 		s.resetSender()
 		s.closeSnapshot()
@@ -117,7 +112,6 @@ func (s *stream) applied(appended [][]byte) {
 	} else {
 		s.keep(appended)
 	}
-	s.lag.reach(a.Inbox.End)
 	if s.flowing() && (len(appended) > 0 || a.Inbox.End != s.acknowledged) {
 		s.peer.data.Kick()
 	}
@@ -130,7 +124,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	if (!s.flowing() || !s.heardWithin(searchAfter)) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
-	s.countSilence(standing)
+	s.markOutbox()
 	s.resend()
 	s.tend(standing)
 	s.reseed()
@@ -153,10 +147,11 @@ func (s *stream) greet() {
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
+		Delivered: s.marks.delivered.reached.encode(),
 	}
 }
 
-func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
+func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	// A lower Raft term is a replaced leader's, unless it is the twin itself, back from lost disks.
 	if h.RaftTerm < s.twinRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
 		return
@@ -173,14 +168,9 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
 	news := twin.Incarnation != s.twinIncarnation
 	s.heard, s.twinRaftTerm, s.twinIncarnation, s.twinEnd = s.m.Now(), h.RaftTerm, twin.Incarnation, twin.Outbox.End
 	if !h.IsReply || news {
-		reply := s.hello(true)
-		reply.Lacked, reply.LackedMs = s.shard.OldestPast(twin.Inbox.End)
-		from.greet(reply)
+		from.greet(s.hello(true))
 	}
-	if a.Inbox.End < h.Lacked {
-		// A region that restarts as a whole has nobody else to tell it how long it was away.
-		s.lag.counted = min(s.lag.counted, s.m.Now().Add(-time.Duration(h.LackedMs)*time.Millisecond))
-	}
+	s.marks.receive(sent.decode(h.Delivered))
 	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
 		s.meeting = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},
@@ -197,23 +187,26 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello) {
 func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.Account()
 	b := &mirrorpb.Beat{
-		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), OutboxEnd: a.Outbox.End,
+		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
+		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, MayBeReplaced: s.mayBeReplaced(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b
 }
 
-func (s *stream) hearBeat(b *mirrorpb.Beat, sent machine.Instant) {
+func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.heard = s.m.Now()
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
 		s.twinEnd = b.OutboxEnd
-		s.lag.hear(heartbeat{b.OutboxEnd, sent})
-		s.lag.reach(a.Inbox.End)
+		end := mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours}
+		if !b.MayBeReplaced {
+			s.marks.receive(end)
+		}
 		s.hearGap(b.Gap)
-		s.watch(heartbeat{b.OutboxEnd, sent})
+		s.watch(end)
 		s.accept(b)
 	}
 }

@@ -92,14 +92,11 @@ func (s *stream) tick(standing lease.Standing) {
 		Delivered: s.delivered,
 	}
 	s.ticked = now
-	if lag := s.lag.at(now); lag > lostAfter {
-		tick.LagMs = uint64(lag.Milliseconds())
-	}
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
 	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
-		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(s.mirror.copies, 1))
+		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.copies), 1))
 	}
-	if s.grown = 0; s.shard.Retains() || tick.LagMs != s.shard.State().LagMs {
-		s.propose(s.shard.Tick(tick, s.mirror.copies))
+	if s.grown = 0; s.shard.Retains() {
+		s.propose(s.shard.Tick(tick, len(s.mirror.copies)))
 	}
 }

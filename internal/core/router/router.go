@@ -52,7 +52,6 @@ type Router struct {
 	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
 	leaders   []string                      // by shard, as its copy here last knew
 	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
-	unled     []machine.Instant             // by shard, since when its copy here has known no leader; zero if it knows one
 	early     map[uint32][]parked           // reads that wait for an entry, by shard
 	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
@@ -68,7 +67,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{
 		Parts: parts, m: m, region: m.Self().Site.Region(),
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
-		unled: make([]machine.Instant, shards), early: map[uint32][]parked{}, deadlines: machine.NewDeadlines(m),
+		early: map[uint32][]parked{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.clocks, r.pauses = map[machine.Peer]nearClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
@@ -84,8 +83,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library)
 	r.shards[s.ID].Store(s)
-	r.unled[s.ID] = r.m.Now()
-	r.Mirror.Opened()
+	r.Mirror.Opened(s)
 	return s
 }
 
@@ -102,11 +100,6 @@ func (r *Router) Changed(s *shard.Shard) {
 	// What was passed to a leader that has fallen silent need not wait out its time there.
 	was := r.leaders[s.ID]
 	r.leaders[s.ID] = s.Status().Leader
-	if s.Status().Leader != "" {
-		r.unled[s.ID] = 0
-	} else if was != "" {
-		r.unled[s.ID] = r.m.Now()
-	}
 	if was != "" && !r.host.Up(was) {
 		if peer, ok := r.Directory.Resolve(was); ok {
 			r.m.Soon(func() { r.line.GiveUp(peer) })
@@ -115,9 +108,8 @@ func (r *Router) Changed(s *shard.Shard) {
 }
 
 func (r *Router) Closed(s *shard.Shard) {
-	r.Mirror.Closed(s)
 	if r.shards[s.ID].CompareAndSwap(s, nil) {
-		r.unled[s.ID] = 0
+		r.Mirror.Closed(s)
 	}
 }
 

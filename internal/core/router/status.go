@@ -15,19 +15,17 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		states := map[string]int{}
-		for id, report := range s.shards {
+		for _, report := range s.shards {
 			states[report.GetState()]++
 			if report.GetLeader() == "" {
 				status.ShardsSilent++
-				status.Link.LagSeconds = max(status.Link.LagSeconds, r.unledSeconds(id))
-				if s := r.shards[id].Load(); s != nil {
-					status.Link.LagSeconds = max(status.Link.LagSeconds, s.Lag().Seconds())
-				}
 			}
 			if report != nil {
 				addShard(status, report, q.Shards)
 			}
 		}
+		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
+		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
 		status.State = r.state(standing, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
@@ -53,21 +51,12 @@ func (r *Router) silentNodes(s *survey) (names []string) {
 	return names
 }
 
-// unledSeconds returns how long this node's copy of a shard has known no leader. It has received nothing meanwhile.
-func (r *Router) unledSeconds(id int) float64 {
-	if r.unled[id] == 0 {
-		return 0
-	}
-	return r.m.Now().Sub(r.unled[id]).Seconds()
-}
-
 func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.Tenants += report.Tenants
 	status.TenantsOwned += report.TenantsOwned
 	status.TenantsAway += report.TenantsAway
 	status.StrandedOpen += report.StrandedOpen
 	status.Link.BacklogEvents += report.BacklogEvents
-	status.Link.LagSeconds = max(status.Link.LagSeconds, report.LagSeconds)
 	if report.Alarm != "" {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
 	}

@@ -61,9 +61,7 @@ func (r *Router) report() *routerpb.Answer {
 	a := &routerpb.Answer{}
 	for s := range r.Copies {
 		if s.Status().Ready {
-			report := r.Mirror.Report(s)
-			report.LagSeconds += r.unledSeconds(int(s.ID))
-			a.Shards = append(a.Shards, report)
+			a.Shards = append(a.Shards, r.Mirror.Report(s))
 		}
 	}
 	if r.Traffic != nil {
@@ -144,15 +142,25 @@ func (r *Router) sum(answers ...*routerpb.Answer) *survey {
 
 func (s *survey) add(a *routerpb.Answer) {
 	for _, report := range a.GetShards() {
-		if int(report.Shard) >= len(s.shards) {
-			continue
-		}
-		if best := s.shards[report.Shard]; best == nil || report.RaftTerm > best.RaftTerm || report.RaftTerm == best.RaftTerm && report.Leader != "" {
-			s.shards[report.Shard] = report
+		if int(report.Shard) < len(s.shards) {
+			s.shards[report.Shard] = merge(s.shards[report.Shard], report)
 		}
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.alarms = append(s.alarms, a.GetAlarms()...)
+}
+
+// merge keeps the report of the later leader, with the lesser lag: what one copy has, the region has.
+func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
+	if best == nil {
+		return report
+	}
+	lag := min(best.LagSeconds, report.LagSeconds)
+	if report.RaftTerm > best.RaftTerm || report.RaftTerm == best.RaftTerm && report.Leader != "" {
+		best = report
+	}
+	best.LagSeconds = lag
+	return best
 }
 
 // Survey implements failover.Shards.

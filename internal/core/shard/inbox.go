@@ -32,7 +32,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 			return refusedBatch("the shard has halted")
 		}
 		offset := c.extend(b.Origin, e, raw)
-		c.state.InboxUnixMs, c.shard.unsettled = e.UnixMs, true
+		c.shard.unsettled = true
 		if b.StrandedBy != 0 {
 			c.fileReceived(&filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {

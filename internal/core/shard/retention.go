@@ -17,7 +17,6 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 	c.restated = true
 	state.AgeMs += t.ElapsedMs
-	state.LagMs = t.LagMs
 	logged := t.LoggedBytes
 	if n := len(state.Milestones); n > 0 {
 		logged += state.Milestones[n-1].LoggedBytes
@@ -67,17 +66,6 @@ func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
 		t.WindowBytes = min(p.DiskTotal/16, p.DiskFree/8) / uint64(max(copies, 1))
 	}
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
-}
-
-// OldestPast returns the earliest end of the outbox that is remembered past an offset, and at least
-// how long ago that was; or zeros. The memory is as long as the replay window.
-func (s *Shard) OldestPast(offset uint64) (end, agoMs uint64) {
-	for _, m := range s.state.Milestones {
-		if m.OutboxEnd > offset {
-			return m.OutboxEnd, s.state.AgeMs - m.AgeMs
-		}
-	}
-	return 0, 0
 }
 
 // Retains reports whether either log has entries, which ticks will in time trim.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
@@ -193,24 +192,14 @@ func (s *Shard) abandonProposals() {
 	}
 }
 
-// Lag is how far behind the other region the shard may be, by its own state. After a restart no running
-// clock knows how long it was away, so it goes by the calendar: all that it lacks is newer than its inbox.
-func (s *Shard) Lag() time.Duration {
-	lag := time.Duration(s.state.GetLagMs()) * time.Millisecond
-	if written := s.state.GetInboxUnixMs(); written != 0 && (!s.status.Ready || s.Account().Waiting) {
-		lag = max(lag, s.m.Wall().Sub(time.UnixMilli(written)))
-	}
-	return lag
-}
-
-// Report describes the shard from its own state. Its leader's mirror adds what concerns the link.
+// Report describes the shard from its own state. The mirror adds what concerns the link.
 func (s *Shard) Report() *pb.ShardStatus {
 	a := s.Account()
 	report := &pb.ShardStatus{
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
 		Tenants: uint64(s.tenants.all), TenantsOwned: uint64(s.tenants.owned), TenantsAway: uint64(s.tenants.away),
 		StrandedOpen: s.state.StrandedOpen, Alarm: s.state.Alarm,
-		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor, LagSeconds: s.Lag().Seconds(),
+		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor,
 	}
 	if s.status.Leading {
 		report.Leader = s.m.Self().Name

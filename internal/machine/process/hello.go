@@ -13,7 +13,7 @@ import (
 // and JSON. That much never changes, so that any two versions can tell each other why they disagree.
 const (
 	magic           = "homeport"
-	protocolVersion = 2
+	protocolVersion = 3
 	helloBytes      = 4 << 10
 )
 

@@ -22,6 +22,7 @@ var topicNames = [...]string{
 	machine.TopicFarWrite:   "far_write",
 	machine.TopicSeed:       "seed",
 	machine.TopicFarView:    "far_view",
+	machine.TopicMarks:      "marks",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -815,9 +815,7 @@ type Share struct {
 	// Nanoseconds.
 	Remaining int64 `protobuf:"varint,3,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// Only the directory's leader sets it.
-	Bulletin *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
-	// Nanoseconds since the link was last seen up, or zero if the sender does not know.
-	LinkSilence   int64 `protobuf:"varint,5,opt,name=link_silence,json=linkSilence,proto3" json:"link_silence,omitempty"`
+	Bulletin      *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,13 +876,6 @@ func (x *Share) GetBulletin() *Bulletin {
 		return x.Bulletin
 	}
 	return nil
-}
-
-func (x *Share) GetLinkSilence() int64 {
-	if x != nil {
-		return x.LinkSilence
-	}
-	return 0
 }
 
 // Bulletin is the part of a standing that only the directory's leader knows.
@@ -1018,13 +1009,12 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\t_replaces\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xd8\x01\n" +
+	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xb5\x01\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
-	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12!\n" +
-	"\flink_silence\x18\x05 \x01(\x03R\vlinkSilence\"q\n" +
+	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\"q\n" +
 	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +

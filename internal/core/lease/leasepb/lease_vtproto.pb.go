@@ -270,7 +270,6 @@ func (m *Share) CloneVT() *Share {
 	r.Reign = m.Reign.CloneVT()
 	r.Remaining = m.Remaining
 	r.Bulletin = m.Bulletin.CloneVT()
-	r.LinkSilence = m.LinkSilence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1076,11 +1075,6 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LinkSilence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSilence))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Bulletin != nil {
 		size, err := m.Bulletin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1524,9 +1518,6 @@ func (m *Share) SizeVT() (n int) {
 	if m.Bulletin != nil {
 		l = m.Bulletin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LinkSilence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkSilence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3323,25 +3314,6 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LinkSilence", wireType)
-			}
-			m.LinkSilence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LinkSilence |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

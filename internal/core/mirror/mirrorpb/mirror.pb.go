@@ -131,9 +131,8 @@ type Hello struct {
 	IsReply bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The offset that it would accept next. That is past its inbox while batches are on their way there.
 	Expected uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
-	// In a reply: the outbox already ended at an offset that the receiver lacks, at least so long ago.
-	Lacked        uint64 `protobuf:"varint,7,opt,name=lacked,proto3" json:"lacked,omitempty"`
-	LackedMs      uint64 `protobuf:"varint,8,opt,name=lacked_ms,json=lackedMs,proto3" json:"lacked_ms,omitempty"`
+	// The newest mark of the outbox that the receiver was known to have reached.
+	Delivered     *Mark `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,18 +209,11 @@ func (x *Hello) GetExpected() uint64 {
 	return 0
 }
 
-func (x *Hello) GetLacked() uint64 {
+func (x *Hello) GetDelivered() *Mark {
 	if x != nil {
-		return x.Lacked
+		return x.Delivered
 	}
-	return 0
-}
-
-func (x *Hello) GetLackedMs() uint64 {
-	if x != nil {
-		return x.LackedMs
-	}
-	return 0
+	return nil
 }
 
 // Beat is a shard's heartbeat, acknowledgement and data.
@@ -240,9 +232,12 @@ type Beat struct {
 	Attempt uint64 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Gap     *Gap   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
 	// Batches have arrived and wait for their turn, so there is no need to send them again.
-	Holding       bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holding bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
+	// The outbox's last entry and the envelope's clock make a mark, unless the sender may have been replaced as leader.
+	OutboxIncarnation uint64 `protobuf:"fixed64,11,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
+	MayBeReplaced     bool   `protobuf:"varint,12,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Beat) Reset() {
@@ -345,6 +340,232 @@ func (x *Beat) GetHolding() bool {
 	return false
 }
 
+func (x *Beat) GetOutboxIncarnation() uint64 {
+	if x != nil {
+		return x.OutboxIncarnation
+	}
+	return 0
+}
+
+func (x *Beat) GetMayBeReplaced() bool {
+	if x != nil {
+		return x.MayBeReplaced
+	}
+	return false
+}
+
+// Mark says that a log had got no further than an entry at a reading of the sender's clock.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mark) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Mark) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Mark) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+// MarksQuestion asks a node of the same region for its copies' marks.
+type MarksQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarksQuestion) Reset() {
+	*x = MarksQuestion{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarksQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarksQuestion) ProtoMessage() {}
+
+func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarksQuestion.ProtoReflect.Descriptor instead.
+func (*MarksQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
+}
+
+type MarksAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's clock.
+	Clock         int64         `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Shards        []*ShardMarks `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarksAnswer) Reset() {
+	*x = MarksAnswer{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarksAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarksAnswer) ProtoMessage() {}
+
+func (x *MarksAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarksAnswer.ProtoReflect.Descriptor instead.
+func (*MarksAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MarksAnswer) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *MarksAnswer) GetShards() []*ShardMarks {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// ShardMarks has the newest mark of each of a shard's logs that the receiving region has reached.
+type ShardMarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Received      *Mark                  `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
+	Delivered     *Mark                  `protobuf:"bytes,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMarks) Reset() {
+	*x = ShardMarks{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMarks) ProtoMessage() {}
+
+func (x *ShardMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMarks.ProtoReflect.Descriptor instead.
+func (*ShardMarks) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardMarks) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardMarks) GetReceived() *Mark {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+func (x *ShardMarks) GetDelivered() *Mark {
+	if x != nil {
+		return x.Delivered
+	}
+	return nil
+}
+
 // Gap says that a batch did not start where the receiver expected.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +577,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +589,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +602,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetAttempt() uint64 {
@@ -414,7 +635,7 @@ type FarWrite struct {
 
 func (x *FarWrite) Reset() {
 	*x = FarWrite{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +647,7 @@ func (x *FarWrite) String() string {
 func (*FarWrite) ProtoMessage() {}
 
 func (x *FarWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +660,7 @@ func (x *FarWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarWrite.ProtoReflect.Descriptor instead.
 func (*FarWrite) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FarWrite) GetRequest() *homeportv1.Request {
@@ -487,7 +708,7 @@ type FarAnswer struct {
 
 func (x *FarAnswer) Reset() {
 	*x = FarAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +720,7 @@ func (x *FarAnswer) String() string {
 func (*FarAnswer) ProtoMessage() {}
 
 func (x *FarAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +733,7 @@ func (x *FarAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarAnswer.ProtoReflect.Descriptor instead.
 func (*FarAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FarAnswer) GetResponse() *homeportv1.Response {
@@ -536,7 +757,7 @@ type SeedQuestion struct {
 
 func (x *SeedQuestion) Reset() {
 	*x = SeedQuestion{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +769,7 @@ func (x *SeedQuestion) String() string {
 func (*SeedQuestion) ProtoMessage() {}
 
 func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +782,7 @@ func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedQuestion.ProtoReflect.Descriptor instead.
 func (*SeedQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SeedQuestion) GetShard() uint32 {
@@ -602,7 +823,7 @@ type SeedAnswer struct {
 
 func (x *SeedAnswer) Reset() {
 	*x = SeedAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +835,7 @@ func (x *SeedAnswer) String() string {
 func (*SeedAnswer) ProtoMessage() {}
 
 func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +848,7 @@ func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAnswer.ProtoReflect.Descriptor instead.
 func (*SeedAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SeedAnswer) GetRefused() bool {
@@ -664,9 +885,8 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\aaccount\x18\x03 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
 	"\bis_reply\x18\x05 \x01(\bR\aisReply\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\x04R\bexpected\x12\x16\n" +
-	"\x06lacked\x18\a \x01(\x04R\x06lacked\x12\x1b\n" +
-	"\tlacked_ms\x18\b \x01(\x04R\blackedMs\"\xba\x02\n" +
+	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
+	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\"\x91\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -679,7 +899,22 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\aattempt\x18\b \x01(\x04R\aattempt\x12&\n" +
 	"\x03gap\x18\t \x01(\v2\x14.homeport.mirror.GapR\x03gap\x12\x18\n" +
 	"\aholding\x18\n" +
-	" \x01(\bR\aholding\";\n" +
+	" \x01(\bR\aholding\x12-\n" +
+	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12&\n" +
+	"\x0fmay_be_replaced\x18\f \x01(\bR\rmayBeReplaced\"J\n" +
+	"\x04Mark\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"\x0f\n" +
+	"\rMarksQuestion\"X\n" +
+	"\vMarksAnswer\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x123\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.homeport.mirror.ShardMarksR\x06shards\"\x8a\x01\n" +
+	"\n" +
+	"ShardMarks\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
+	"\breceived\x18\x02 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x123\n" +
+	"\tdelivered\x18\x03 \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\";\n" +
 	"\x03Gap\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1a\n" +
 	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\x92\x01\n" +
@@ -713,38 +948,46 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte {
 	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*Envelope)(nil),            // 0: homeport.mirror.Envelope
 	(*Hello)(nil),               // 1: homeport.mirror.Hello
 	(*Beat)(nil),                // 2: homeport.mirror.Beat
-	(*Gap)(nil),                 // 3: homeport.mirror.Gap
-	(*FarWrite)(nil),            // 4: homeport.mirror.FarWrite
-	(*FarAnswer)(nil),           // 5: homeport.mirror.FarAnswer
-	(*SeedQuestion)(nil),        // 6: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),          // 7: homeport.mirror.SeedAnswer
-	(*ownership.Account)(nil),   // 8: homeport.ownership.Account
-	(*shardpb.Batch)(nil),       // 9: homeport.shard.Batch
-	(*homeportv1.Request)(nil),  // 10: homeport.v1.Request
-	(*homeportv1.Response)(nil), // 11: homeport.v1.Response
-	(*shardpb.Salvage)(nil),     // 12: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),        // 13: homeport.shard.Seed
+	(*Mark)(nil),                // 3: homeport.mirror.Mark
+	(*MarksQuestion)(nil),       // 4: homeport.mirror.MarksQuestion
+	(*MarksAnswer)(nil),         // 5: homeport.mirror.MarksAnswer
+	(*ShardMarks)(nil),          // 6: homeport.mirror.ShardMarks
+	(*Gap)(nil),                 // 7: homeport.mirror.Gap
+	(*FarWrite)(nil),            // 8: homeport.mirror.FarWrite
+	(*FarAnswer)(nil),           // 9: homeport.mirror.FarAnswer
+	(*SeedQuestion)(nil),        // 10: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),          // 11: homeport.mirror.SeedAnswer
+	(*ownership.Account)(nil),   // 12: homeport.ownership.Account
+	(*shardpb.Batch)(nil),       // 13: homeport.shard.Batch
+	(*homeportv1.Request)(nil),  // 14: homeport.v1.Request
+	(*homeportv1.Response)(nil), // 15: homeport.v1.Response
+	(*shardpb.Salvage)(nil),     // 16: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),        // 17: homeport.shard.Seed
 }
 var file_internal_core_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	1,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
 	2,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
-	8,  // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
-	9,  // 3: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	3,  // 4: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	10, // 5: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
-	11, // 6: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
-	12, // 7: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	13, // 8: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
+	3,  // 3: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
+	13, // 4: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	7,  // 5: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	6,  // 6: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
+	3,  // 7: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
+	3,  // 8: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
+	14, // 9: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
+	15, // 10: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
+	16, // 11: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	17, // 12: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_mirror_mirrorpb_mirror_proto_init() }
@@ -758,7 +1001,7 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

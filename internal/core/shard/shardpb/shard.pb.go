@@ -737,7 +737,6 @@ type Tick struct {
 	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
 	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	LagMs       uint64 `protobuf:"varint,7,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// What both logs grew by meanwhile, and how much the replay window may hold.
 	LoggedBytes   uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	WindowBytes   uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
@@ -813,13 +812,6 @@ func (x *Tick) GetOwedBytes() uint64 {
 func (x *Tick) GetBudgetBytes() uint64 {
 	if x != nil {
 		return x.BudgetBytes
-	}
-	return 0
-}
-
-func (x *Tick) GetLagMs() uint64 {
-	if x != nil {
-		return x.LagMs
 	}
 	return 0
 }
@@ -1783,10 +1775,6 @@ type State struct {
 	Milestones        []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	ReceiptGeneration uint32       `protobuf:"varint,8,opt,name=receipt_generation,json=receiptGeneration,proto3" json:"receipt_generation,omitempty"`
 	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
-	// As of the last tick, for the next leader to start from.
-	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// When the inbox's last entry was written. It is for reports, and decides nothing.
-	InboxUnixMs int64 `protobuf:"varint,41,opt,name=inbox_unix_ms,json=inboxUnixMs,proto3" json:"inbox_unix_ms,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -1905,20 +1893,6 @@ func (x *State) GetReceiptGeneration() uint32 {
 func (x *State) GetGenerationBeganMs() uint64 {
 	if x != nil {
 		return x.GenerationBeganMs
-	}
-	return 0
-}
-
-func (x *State) GetLagMs() uint64 {
-	if x != nil {
-		return x.LagMs
-	}
-	return 0
-}
-
-func (x *State) GetInboxUnixMs() int64 {
-	if x != nil {
-		return x.InboxUnixMs
 	}
 	return 0
 }
@@ -2264,7 +2238,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\x99\x02\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\x82\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2273,8 +2247,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x1d\n" +
 	"\n" +
 	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
-	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12\x15\n" +
-	"\x06lag_ms\x18\a \x01(\x04R\x05lagMs\x12!\n" +
+	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12!\n" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\"K\n" +
 	"\x04Meet\x12/\n" +
@@ -2352,7 +2325,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x97\a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xdc\x06\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2365,10 +2338,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
 	"milestones\x12-\n" +
 	"\x12receipt_generation\x18\b \x01(\rR\x11receiptGeneration\x12.\n" +
-	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x15\n" +
-	"\x06lag_ms\x18\n" +
-	" \x01(\x04R\x05lagMs\x12\"\n" +
-	"\rinbox_unix_ms\x18) \x01(\x03R\vinboxUnixMs\x12\x16\n" +
+	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +

@@ -305,7 +305,6 @@ func (m *Tick) CloneVT() *Tick {
 	r.Delivered = m.Delivered
 	r.OwedBytes = m.OwedBytes
 	r.BudgetBytes = m.BudgetBytes
-	r.LagMs = m.LagMs
 	r.LoggedBytes = m.LoggedBytes
 	r.WindowBytes = m.WindowBytes
 	if len(m.unknownFields) > 0 {
@@ -668,8 +667,6 @@ func (m *State) CloneVT() *State {
 	r.AgeMs = m.AgeMs
 	r.ReceiptGeneration = m.ReceiptGeneration
 	r.GenerationBeganMs = m.GenerationBeganMs
-	r.LagMs = m.LagMs
-	r.InboxUnixMs = m.InboxUnixMs
 	r.Common = m.Common
 	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
@@ -1520,11 +1517,6 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.LagMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.BudgetBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetBytes))
@@ -2420,13 +2412,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InboxUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxUnixMs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.StrandedStates != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedStates))
 		i--
@@ -2532,11 +2517,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Common))
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.LagMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.GenerationBeganMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationBeganMs))
@@ -3160,9 +3140,6 @@ func (m *Tick) SizeVT() (n int) {
 	if m.BudgetBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetBytes))
 	}
-	if m.LagMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
-	}
 	if m.LoggedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedBytes))
 	}
@@ -3576,9 +3553,6 @@ func (m *State) SizeVT() (n int) {
 	if m.GenerationBeganMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationBeganMs))
 	}
-	if m.LagMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
-	}
 	if m.Common != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Common))
 	}
@@ -3624,9 +3598,6 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.StrandedStates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedStates))
-	}
-	if m.InboxUnixMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InboxUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5199,25 +5170,6 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BudgetBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
-			}
-			m.LagMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LagMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7572,25 +7524,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
-			}
-			m.LagMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LagMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Common", wireType)
@@ -7874,25 +7807,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InboxUnixMs", wireType)
-			}
-			m.InboxUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InboxUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9841,25 +9755,6 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BudgetBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
-			}
-			m.LagMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LagMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12235,25 +12130,6 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
-			}
-			m.LagMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LagMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Common", wireType)
@@ -12537,25 +12413,6 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InboxUnixMs", wireType)
-			}
-			m.InboxUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InboxUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,9 @@ export const other = region => (region === 'east' ? 'west' : 'east');
 export const historySeconds = 600;
 /** A link that lags by less is in step. */
 export const steadyLagSeconds = 2;
+
+/** A lag in seconds, or Infinity for the billion that stands for an unknown one. */
+export const bound = seconds => (seconds < 1e9 ? seconds : Infinity);
 const trendMs = 5000;
 
 class Side {
@@ -30,7 +33,7 @@ class Side {
     // A region with no traffic has no p99.
     const slowest = field => Math.max(0, ...status.traffic.map(node => node[field])) / 1000 || undefined;
     this.samples.push({
-      at, lag: status.link.lag_seconds, backlog: status.link.backlog_events,
+      at, lag: bound(status.link.lag_seconds), backlog: status.link.backlog_events,
       // Events a second by which the backlog shrinks, net of new writes.
       gain: earlier && (earlier.backlog - status.link.backlog_events) / (at - earlier.at) * 1000,
       writes: this.#rate(status, at, 'writes'), reads: this.#rate(status, at, 'reads'),

@@ -1,6 +1,7 @@
 // The three ways that tenants change hands. Each is an order to this region.
 
 import { get, post, watch } from '../lib/api.js';
+import { bound } from '../lib/cluster.js';
 import { confirm } from '../lib/dialog.js';
 import { h, redraw } from '../lib/dom.js';
 import { count, duration, plural, title } from '../lib/format.js';
@@ -91,7 +92,7 @@ export function failover({ there }) {
 function dryRun({ from, tenants, events_at_risk, seconds_at_risk, warnings, tenant_names }) {
   return h('.dry-run',
     h('p', 'This is a dry run. Nothing has changed yet.'),
-    h('dl.facts', fact('Tenants that move', count(tenants)), fact('Known to be missing', plural(events_at_risk, 'event')), fact('Writes at risk', `The last ${duration(seconds_at_risk)}`)),
+    h('dl.facts', fact('Tenants that move', count(tenants)), fact('Known to be missing', plural(events_at_risk, 'event')), fact('Writes at risk', bound(seconds_at_risk) === Infinity ? 'Any: the lag is unknown' : `The last ${duration(seconds_at_risk)}`)),
     h('p', `Whatever ${title(from)} acknowledged and has not sent will be stranded: undone, and kept in the ledger for you to replay or discard.`),
     warnings.map(warning => h('p.notice.warn', prose(`${warning}.`))),
     tenant_names.length > 0 && h('details',

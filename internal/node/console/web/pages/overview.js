@@ -1,7 +1,7 @@
 // Both regions at a glance. First comes one sentence that says how things stand.
 
 import { chart } from '../lib/chart.js';
-import { other, regions, steadyLagSeconds } from '../lib/cluster.js';
+import { bound, other, regions, steadyLagSeconds } from '../lib/cluster.js';
 import { h } from '../lib/dom.js';
 import { compact, count, duration, plural, since, title } from '../lib/format.js';
 import { badge, elsewhere, fact, prose, regionName } from '../lib/parts.js';
@@ -32,20 +32,22 @@ function concernsOf(cluster) {
   return [...said];
 }
 
+const behind = lag => `${lag === Infinity ? 'an unknown time' : duration(lag)} behind`;
+
 /** The gravest thing that is true, as [tone, sentence, what it means, where to act]. */
 function judge(cluster, concerns) {
   const { status, far } = cluster;
   const [here, there] = [title(cluster.here), title(cluster.there)];
   const statuses = [status, far.status.fresh].filter(Boolean);
   const inState = state => statuses.find(each => each.state === state)?.region;
-  const lag = Math.max(...statuses.map(each => each.link.lag_seconds));
+  const lag = Math.max(...statuses.map(each => bound(each.link.lag_seconds)));
   const away = statuses.find(each => each.tenants_away > 0);
   if (cluster.near.status.problem) return ['bad', 'This node does not answer', 'Its region may well be serving. Any other node has the same console.'];
   if (inState('rejoining')) return ['warn', `${title(inState('rejoining'))} is rejoining`, 'It files the writes that never left it, undoes them, and catches up.'];
   if (status.deposed === cluster.there) return ['warn', `${here} has taken over from ${there}`, `Writes that never left ${there} will come to the ledger when it is back.`];
   if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];
   if (!status.link.up) return ['bad', `${there} cannot be reached`, `${here} serves reads and its own tenants’ writes. Writes to ${there}’s tenants are refused here.`, 'ownership'];
-  if (lag >= steadyLagSeconds) return ['warn', `Replication is ${duration(lag)} behind`, 'A failover now would strand what has not crossed the link.'];
+  if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];
   if (status.stranded_open > 0) return ['warn', `${plural(status.stranded_open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];
   if (away) return ['warn', `${plural(away.tenants_away, 'tenant is', 'tenants are')} away from home`, `${title(away.region)} serves them until you fail back.`, 'ownership'];
   if (!far.status.fresh) return [far.status.problem ? 'warn' : '', `${here} is serving`, `The link is up, but ${there} has not given its status.`];
@@ -90,7 +92,7 @@ function link(cluster) {
   const { witness, link: { up } } = cluster.status;
   const lane = from => {
     const [lag, backlog] = [cluster.side(other(from)).now?.lag, cluster.side(from).now?.backlog];
-    const words = [lag !== undefined && `${duration(lag)} behind`, backlog !== undefined && `${compact(backlog)} to send`];
+    const words = [lag !== undefined && behind(lag), backlog !== undefined && `${compact(backlog)} to send`];
     return h('p.lane', { class: from }, h('span.unseen', `From ${title(from)}: `), words.filter(Boolean).join(' · ') || '–');
   };
   return h('.link', { class: !up && 'cut' },
@@ -120,7 +122,7 @@ function charts(cluster) {
   const sender = name => name;
   const drain = seconds => ({ 0: 'In step', Infinity: 'Not draining' })[seconds] ?? duration(seconds);
   return [
-    { name: 'Lag', format: duration, units, least: 0.1, lines: onLink(other, sample => sample.lag) },
+    { name: 'Lag', format: lag => (lag === Infinity ? 'Unknown' : duration(lag)), units, least: 0.1, lines: onLink(other, sample => sample.lag) },
     { name: 'Backlog', note: 'events', format: compact, least: 100, lines: onLink(sender, sample => sample.backlog) },
     { name: 'Time to drain', format: drain, units, least: 10, lines: onLink(sender, (sample, name) => cluster.drainSeconds(name, sample)) },
     { name: 'Writes', note: 'a second', format: compact, least: 10, lines: inEach('writes') },

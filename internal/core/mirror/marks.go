@@ -1,0 +1,93 @@
+package mirror
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// marksPeriod is how often a node asks for the marks of those that share its shards, and so how
+	// much a shard's lag jumps by when its leader dies.
+	marksPeriod = 500 * time.Millisecond
+	// A leader has a quorum confirm it every confirmPeriod. Those who did will elect no other for
+	// confirmLasts, which is less than the silence after which they give a leader up.
+	confirmPeriod = 350 * time.Millisecond
+	confirmLasts  = 650 * time.Millisecond
+)
+
+// marks is what one copy of a shard knows of lag, in both directions. Marks are made by leaders, and
+// kept by every copy of both regions, so that they outlive a leader and even a region.
+type marks struct {
+	shard *shard.Shard
+	// received is of the twin's log. delivered is of the outbox, for a twin that comes back knowing nothing.
+	received, delivered trail
+}
+
+func (k *marks) receive(m mark) { k.received.add(m, k.shard.Account().Inbox) }
+
+func (k *marks) lag(now machine.Instant) time.Duration {
+	return k.received.lag(k.shard.Account().Inbox, now)
+}
+
+// markOutbox makes a mark like those that the twin makes of this stream's heartbeats.
+func (s *stream) markOutbox() {
+	if outbox := s.shard.Account().Outbox; s.flowing() && !s.mayBeReplaced() {
+		s.marks.delivered.add(markOf(outbox, s.m.Now()), &ownership.Log{Spans: outbox.Spans, End: s.delivered})
+	}
+}
+
+// mayBeReplaced reports whether another leader may have added to the log. One that wakes from a pause
+// believes for a moment that it leads, and would pass the log's old end off as news.
+func (s *stream) mayBeReplaced() bool { return s.m.Now() >= s.unrivalledUntil }
+
+func (mr *Mirror) confirmLeads() {
+	for _, s := range mr.streams {
+		s.confirmLead()
+	}
+}
+
+func (s *stream) confirmLead() {
+	asked := s.m.Now()
+	s.shard.Barrier(func(err error) {
+		if err == nil {
+			s.unrivalledUntil = asked.Add(confirmLasts)
+		}
+	})
+}
+
+func (mr *Mirror) askMarks() {
+	shards, _ := mr.placed()
+	asked := mr.m.Now()
+	for _, address := range sharers(mr.geography.Near(), shards) {
+		if address != mr.m.Self().Peer {
+			mr.near.Ask(address, &mirrorpb.MarksQuestion{}, asked.Add(marksPeriod), func(a *mirrorpb.MarksAnswer) { mr.takeMarks(a, asked) })
+		}
+	}
+}
+
+func (mr *Mirror) showMarks(_ machine.Sender, _ *mirrorpb.MarksQuestion, answer func(*mirrorpb.MarksAnswer)) {
+	a := &mirrorpb.MarksAnswer{Clock: int64(mr.m.Now())}
+	for _, id := range slices.Sorted(maps.Keys(mr.copies)) {
+		k := mr.copies[id]
+		a.Shards = append(a.Shards, &mirrorpb.ShardMarks{Shard: id, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode()})
+	}
+	answer(a)
+}
+
+func (mr *Mirror) takeMarks(a *mirrorpb.MarksAnswer, asked machine.Instant) {
+	sent := dating{theirs: machine.Instant(a.GetClock()), ours: asked}
+	for _, theirs := range a.GetShards() {
+		if k := mr.copies[theirs.Shard]; k != nil {
+			k.receive(sent.decode(theirs.Received))
+			if m := sent.decode(theirs.Delivered); m.newerThan(k.delivered.reached) {
+				k.delivered.reached = m
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/history"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file holds every status to the truth about lag, in whatever state its region is, and with no tolerance.
+
+const askStatusEvery = 200 * time.Millisecond
+
+// truth is what lag is judged by.
+type truth struct {
+	// written has each log's acknowledged writes, in the order of their acknowledgements.
+	written map[logName][]written
+	// heard is when any node of a region last received anything from the other.
+	heard map[pb.Region]time.Duration
+	// disksLost is when a region last lost its disks. What it had been sent by then may never cross the link.
+	disksLost map[pb.Region]time.Duration
+}
+
+func newTruth() truth {
+	return truth{map[logName][]written{}, map[pb.Region]time.Duration{}, map[pb.Region]time.Duration{}}
+}
+
+type logName struct {
+	origin pb.Region
+	shard  uint32
+}
+
+type written struct {
+	ownership.Position
+	by *history.Call
+}
+
+func (r *run) noteWritten(call *history.Call) {
+	tenant := call.Request.Tenant()
+	if p, ok := ownership.ParseToken(tenant, call.Response.GetCommit().GetToken()); ok {
+		log := logName{p.Origin, pb.ShardOf(tenant, r.shards)}
+		r.truth.written[log] = append(r.truth.written[log], written{p, call})
+	}
+}
+
+// watchLag asks for statuses far more often than the clients do, for as long as faults go on.
+func (r *run) watchLag(draw *rand.Rand) {
+	r.world.After(askStatusEvery, func() {
+		if !r.clients.working {
+			return
+		}
+		if p := pick(draw, r.processes...); p.core != nil {
+			r.clients.sendNode(p, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}, func(*history.Call) {})
+		}
+		r.watchLag(draw)
+	})
+}
+
+// checkingLag returns done, with a check before it. A status claims that at some time during the call
+// its region had all that the other had written, as long before the call as its lag.
+func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*history.Call) {
+	copies := r.copies(call.Region)
+	lackedAtFirst := r.oldestLacked(call.Region, copies)
+	return func(*history.Call) {
+		if link := call.Response.GetStatus().GetLink(); link != nil && len(r.errs) == 0 {
+			claim := call.Start - time.Duration(link.LagSeconds*float64(time.Second))
+			if heard := r.truth.heard[call.Region]; claim > heard {
+				r.failf("a lag of %.3f s, though the region last heard from the other at %v: %v", link.LagSeconds, heard, call)
+			}
+			for id, write := range r.oldestLacked(call.Region, slices.Concat(copies, r.copies(call.Region))) {
+				if first := lackedAtFirst[id]; write != nil && first != nil && claim > max(write.End, first.End) {
+					r.failf("a lag of %.3f s in %v, though no copy there had %v", link.LagSeconds, call, write)
+				}
+			}
+		}
+		done(call)
+	}
+}
+
+func (r *run) copies(region pb.Region) (copies []*shard.Shard) {
+	for _, p := range r.running(region) {
+		copies = slices.AppendSeq(copies, p.core.Copies)
+	}
+	return copies
+}
+
+// oldestLacked returns, for each shard, the other region's first write that none of the copies has,
+// in its inbox or its ledger, or nil.
+func (r *run) oldestLacked(region pb.Region, copies []*shard.Shard) []*history.Call {
+	origin, oldest := region.Other(), make([]*history.Call, r.shards)
+	for id := range uint32(r.shards) {
+		for _, w := range r.truth.written[logName{origin, id}] {
+			holds := func(s *shard.Shard) bool {
+				log := s.Account().Log(origin)
+				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
+			}
+			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(copies, holds) {
+				oldest[id] = w.by
+				break
+			}
+		}
+	}
+	return oldest
+}
