@@ -137,6 +137,10 @@ var violations = []struct {
 		s.fault(LostDisks, "east")
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},
+	{ruleFence, "the loser of rival takeovers acknowledges a repeat", func(s *story) {
+		s.fault(Rivals, "east")
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	}},
 	{ruleEpochHeader, "a stale epoch is accepted", func(s *story) { s.a4.Request.GetCommit().Epoch = 1 }},
 	{ruleOrder, "a sequence number is used twice", func(s *story) {
 		s.inBoth(func(e *ending) { e.logs[pb.East][2].Stranded = false })

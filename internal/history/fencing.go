@@ -24,11 +24,21 @@ func (t *tenant) checkFencing() {
 			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]], ack, w)
 		}
 	}
+	// A rival takeover gives a region back the writes that the other's had stranded, until a third strands them again.
+	reclaimed := func(w *write, ack *Call) bool {
+		latest := w.epoch
+		for _, e := range epochs {
+			if began[e].End < ack.Start {
+				latest = max(latest, e)
+			}
+		}
+		return writerOf(latest) == writerOf(w.epoch) && t.during(Rivals, w.sent, ack.Start) != nil
+	}
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
 			// A survivor's answer may be repeated under any later epoch. So may that of a write which
 			// survived for a while, because the takeover that stranded it was lost with its disks.
-			if w.fate == survived || t.takerLostDisks(w, ack.Start) {
+			if w.fate == survived || t.takerLostDisks(w, ack.Start) || reclaimed(w, ack) {
 				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)
