@@ -67,40 +67,11 @@ type silence struct {
 
 func (regions statuses) print(s *session, shards bool) error {
 	s.say("%s\n", regions.headline())
-	table := s.table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
-	var notes []string
-	for _, a := range regions {
-		if a.err != nil {
-			table.row(silence{a.region.Name(), "unreachable", a.err.Error()}, a.region, "unreachable", "", "", "", "", "", "", "")
-			notes = append(notes, fmt.Sprintf("  %s: %v", a.region.Name(), a.err))
-			continue
-		}
-		r, link := a.value, "down"
-		if r.Link.GetUp() {
-			link = "up"
-		}
-		summary := r.CloneVT()
-		if !shards {
-			summary.Shards = nil
-		}
-		table.row(summary, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
-		if len(r.NodesSilent) > 0 {
-			notes = append(notes, fmt.Sprintf("  %s: no answer from %s", a.region.Name(), strings.Join(r.NodesSilent, ", ")))
-		}
-		for _, alarm := range r.Alarms {
-			if i := slices.Index(notes, "  east: "+alarm); i >= 0 && a.region == pb.West {
-				notes[i] = "  both: " + alarm
-			} else {
-				notes = append(notes, fmt.Sprintf("  %s: %s", a.region.Name(), alarm))
-			}
-		}
-	}
-	if err := table.end("", nil); err != nil {
+	if err := regions.printRegions(s, shards); err != nil {
 		return err
 	}
-	if len(notes) > 0 {
-		s.say("\nNeeds attention:\n%s", strings.Join(notes, "\n"))
+	if concerns := regions.concerns(); len(concerns) > 0 {
+		s.say("\nNeeds attention:\n  %s", strings.Join(concerns, "\n  "))
 	}
 	if next := regions.next(); next != "" {
 		s.say("\n%s", next)
@@ -109,6 +80,48 @@ func (regions statuses) print(s *session, shards bool) error {
 		return regions.printShards(s)
 	}
 	return nil
+}
+
+// printRegions prints a row for each region. With shards, its JSON has them too.
+func (regions statuses) printRegions(s *session, shards bool) error {
+	table := s.table("REGION", "STATE", "OWNS", "TERM", "LINK", "LAG", "BACKLOG", "WITNESS", "STRANDED")
+	for _, a := range regions {
+		if a.err != nil {
+			table.row(silence{a.region.Name(), "unreachable", a.err.Error()}, a.region, "unreachable", "", "", "", "", "", "", "")
+			continue
+		}
+		r, link := a.value.CloneVT(), "down"
+		if r.Link.GetUp() {
+			link = "up"
+		}
+		if !shards {
+			r.Shards = nil
+		}
+		table.row(r, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
+			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, number(r.StrandedOpen))
+	}
+	return table.end("", nil)
+}
+
+// concerns lists what is wrong in each region. An alarm that both raise is listed once.
+func (regions statuses) concerns() (lines []string) {
+	for _, a := range regions {
+		if a.err != nil {
+			lines = append(lines, fmt.Sprintf("%s: %v", a.region.Name(), a.err))
+			continue
+		}
+		if silent := a.value.NodesSilent; len(silent) > 0 {
+			lines = append(lines, fmt.Sprintf("%s: no answer from %s", a.region.Name(), strings.Join(silent, ", ")))
+		}
+		for _, alarm := range a.value.Alarms {
+			if i := slices.Index(lines, "east: "+alarm); i >= 0 && a.region == pb.West {
+				lines[i] = "both: " + alarm
+			} else {
+				lines = append(lines, a.region.Name()+": "+alarm)
+			}
+		}
+	}
+	return lines
 }
 
 func (regions statuses) printShards(s *session) error {

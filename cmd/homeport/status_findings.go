@@ -11,44 +11,62 @@ import (
 // caughtUp is the lag, in seconds, above which a region is said to be behind.
 const caughtUp = 2
 
-// A finding is a way in which a region can be unwell. In its words, %[2]s is the other region.
+type status = pb.StatusResponse
+
+// A finding is a way in which a region can be unwell. Its words are a format, which is given the
+// region's name and then the other's.
 type finding struct {
+	runbook, words string
 	// applies is given nil for a region that did not answer.
-	applies        func(r, other *pb.StatusResponse) bool
-	words, runbook string
+	applies func(r, other *status) bool
 }
 
-// findings has the gravest first, and a cause before what follows from it.
+// findings has the gravest first, and a cause before what follows from it. Those after the third
+// are reached only if every region answered.
 var findings = []finding{
-	{func(r, other *pb.StatusResponse) bool {
-		return other == nil && r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
-	}, "%s has taken over from %s, which has not come back.", "region-died"},
-	{func(r, other *pb.StatusResponse) bool { return r == nil && other.GetLink().GetUp() },
-		"%s does not answer here, but %s still hears it. Do not fail over; check the addresses in the cluster's file.", "disk-lost"},
-	{func(r, _ *pb.StatusResponse) bool { return r == nil }, "%[1]s does not answer.", "region-died"},
-	{func(r, _ *pb.StatusResponse) bool { return r.ShardsSilent > 0 && len(r.NodesSilent) > 0 }, "%[1]s has nodes down, and shards with no leader.", "disk-lost"},
-	{func(r, _ *pb.StatusResponse) bool { return r.State == "fenced" }, "%[1]s is fenced, and takes no writes.", "region-back"},
-	{func(r, _ *pb.StatusResponse) bool { return r.State == "rejoining" }, "%[1]s is rejoining; it needs only time.", "region-back"},
-	{func(r, _ *pb.StatusResponse) bool { return diskFull(r) }, "%[1]s has a full disk, and refuses some writes.", "disk-filling"},
-	{func(r, _ *pb.StatusResponse) bool { return !r.GetLink().GetUp() }, "%s cannot reach %s. If both serve, do not fail over.", "link-cut"},
-	{func(r, _ *pb.StatusResponse) bool { return r.Deposed.Valid() }, "%s and %s are finishing a rejoin; they need only time.", "region-back"},
-	{func(r, _ *pb.StatusResponse) bool { return r.ShardsSilent > 0 }, "%[1]s has shards with no leader.", "disk-lost"},
-	{func(r, _ *pb.StatusResponse) bool { return halted(r) }, "%[1]s has a shard that has halted.", "shard-halted"},
-	{func(r, _ *pb.StatusResponse) bool { return r.GetLink().GetLagUnknown() }, "%s does not yet know how far behind %s it is.", "link-cut"},
-	{func(r, _ *pb.StatusResponse) bool { return r.GetLink().GetLagSeconds() > caughtUp }, "%s is behind %s.", "link-cut"},
+	{"region-died", "%s has taken over from %s, which has not come back.",
+		func(r, other *status) bool {
+			return other == nil && r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
+		}},
+	{"disk-lost", "%s does not answer here, but %s still hears it. Do not fail over; check the addresses in the cluster's file.",
+		func(r, other *status) bool { return r == nil && other.GetLink().GetUp() }},
+	{"region-died", "%[1]s does not answer.",
+		func(r, _ *status) bool { return r == nil }},
+	{"disk-lost", "%[1]s has nodes down, and shards with no leader.",
+		func(r, _ *status) bool { return r.ShardsSilent > 0 && len(r.NodesSilent) > 0 }},
+	{"region-back", "%[1]s is fenced, and takes no writes.",
+		func(r, _ *status) bool { return r.State == "fenced" }},
+	{"region-back", "%[1]s is rejoining; it needs only time.",
+		func(r, _ *status) bool { return r.State == "rejoining" }},
+	{"disk-filling", "%[1]s has a full disk, and refuses some writes.",
+		func(r, _ *status) bool { return diskFull(r) }},
+	{"link-cut", "%s cannot reach %s. If both serve, do not fail over.",
+		func(r, _ *status) bool { return !r.GetLink().GetUp() }},
+	{"region-back", "%s and %s are finishing a rejoin; they need only time.",
+		func(r, _ *status) bool { return r.Deposed.Valid() }},
+	{"disk-lost", "%[1]s has shards with no leader.",
+		func(r, _ *status) bool { return r.ShardsSilent > 0 }},
+	{"shard-halted", "%[1]s has a shard that has halted.",
+		func(r, _ *status) bool { return halted(r) }},
+	{"link-cut", "%s does not yet know how far behind %s it is.",
+		func(r, _ *status) bool { return r.GetLink().GetLagUnknown() }},
+	{"link-cut", "%s is behind %s.",
+		func(r, _ *status) bool { return r.GetLink().GetLagSeconds() > caughtUp }},
 }
 
 // risks cost clients nothing yet, but leave no room for a second fault.
 var risks = []finding{
-	{func(r, _ *pb.StatusResponse) bool { return len(r.NodesSilent) > 0 }, "But not every node of %[1]s answers.", "disk-lost"},
-	{func(r, _ *pb.StatusResponse) bool { return r.Witness == "down" }, "But %[1]s cannot reach the witness.", "witness-gone"},
+	{"disk-lost", "But not every node of %[1]s answers.",
+		func(r, _ *status) bool { return len(r.NodesSilent) > 0 }},
+	{"witness-gone", "But %[1]s cannot reach the witness.",
+		func(r, _ *status) bool { return r.Witness == "down" }},
 }
 
-func halted(r *pb.StatusResponse) bool {
+func halted(r *status) bool {
 	return slices.ContainsFunc(r.Shards, func(s *pb.ShardStatus) bool { return s.State == "halted" })
 }
 
-func diskFull(r *pb.StatusResponse) bool {
+func diskFull(r *status) bool {
 	return slices.ContainsFunc(r.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "the disk of ") })
 }
 
@@ -56,7 +74,7 @@ func diskFull(r *pb.StatusResponse) bool {
 func (regions statuses) first(of []finding) (words, runbook string) {
 	for _, f := range of {
 		for i, r := range regions {
-			var other *pb.StatusResponse
+			var other *status
 			if len(regions) == 2 {
 				other = regions[1-i].value
 			}

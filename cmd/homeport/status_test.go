@@ -8,7 +8,6 @@ import (
 )
 
 func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
-	type status = pb.StatusResponse
 	takenOver := func(east, west *status) { east.State, east.Deposed, west.Deposed = "fenced", pb.East, pb.East }
 	for _, c := range []struct {
 		name, runbook string
