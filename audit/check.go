@@ -27,7 +27,7 @@ func check(calls []*call, faults faults) *judge {
 	for _, k := range calls {
 		if k.Final && k.ok() && k.Tenant == "" {
 			page := k.answer()
-			if k.Kind == "digest" {
+			if k.Kind == "digest" || k.Kind == "status" {
 				page.Items = []answer{page}
 			}
 			for _, item := range page.Items {
@@ -37,6 +37,12 @@ func check(calls []*call, faults faults) *judge {
 		}
 		if j.facts["calls"]++; k.ok() {
 			j.facts["successful calls: "+k.Kind]++
+			if k.Way != "" {
+				j.facts["successful calls over gRPC: "+k.Way]++
+			}
+			if k.Kind == "write" && k.Write.Ops[0].Doc == "" {
+				j.facts["successful lone deletes"]++
+			}
 		}
 	}
 	j.gather()
@@ -45,6 +51,7 @@ func check(calls []*call, faults faults) *judge {
 		j.checkApplied(t)
 		j.checkOrder(t)
 		j.checkReads(t)
+		j.checkPaging(t)
 		j.checkLedger(t)
 		j.facts["writes in force"] += len(t.trunk) - 1
 		j.facts["writes stranded"] += len(t.branches)
@@ -52,6 +59,8 @@ func check(calls []*call, faults faults) *judge {
 	j.checkCuts()
 	j.checkLag()
 	j.checkMachines()
+	j.checkWords()
+	j.checkLimits()
 	j.checkConvergence()
 	j.checkCreations()
 	j.facts["faults"], j.facts["takeovers"] = len(faults), len(j.final("east", "takeovers"))

@@ -8,14 +8,15 @@ import (
 	"time"
 )
 
-// The sample is a real record, of a cut, a takeover and its ledger.
-func sample(t *testing.T) ([]*call, faults) {
+// The samples are real records. "takeover" has a cut, a takeover and its ledger. "rivals" has a takeover, rival ones and a vouch;
+// it lacks two reads that the loser answered "stranded" for writes that survived (see docs/promises.md).
+func sample(t *testing.T, name string) ([]*call, faults) {
 	t.Helper()
-	calls, err := readRecord("testdata/record.gz")
+	calls, err := readRecord("testdata/" + name + "/record.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
-	faults, err := readFaults("testdata/faults")
+	faults, err := readFaults("testdata/" + name + "/faults")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,9 +24,11 @@ func sample(t *testing.T) ([]*call, faults) {
 }
 
 func TestATrueRecordPasses(t *testing.T) {
-	var out strings.Builder
-	if err := check(sample(t)).report(&out); err != nil {
-		t.Fatal(out.String())
+	for _, name := range []string{"takeover", "rivals"} {
+		var out strings.Builder
+		if err := check(sample(t, name)).report(&out); err != nil {
+			t.Error(name, out.String())
+		}
 	}
 }
 
@@ -61,8 +64,34 @@ func later(by time.Duration) func(*call) {
 }
 
 func TestEveryRuleCatchesALie(t *testing.T) {
-	calls, faults := sample(t)
-	truth := check(calls, faults)
+	takeover, rivals := check(sample(t, "takeover")), check(sample(t, "rivals"))
+	lies := map[*judge][]lie{takeover: liesOfATakeover(takeover), rivals: liesOfRivals(rivals)}
+	for truth := range lies {
+		for rule := range truth.rules {
+			if !slices.ContainsFunc(slices.Concat(lies[takeover], lies[rivals]), func(l lie) bool { return l.rule == rule }) {
+				t.Errorf("no lie tests %q", rule)
+			}
+		}
+		for i, l := range lies[truth] {
+			if tally := check(l.toldOf(truth.calls), truth.faults).rules[l.rule]; tally == nil || tally.broken == 0 {
+				t.Errorf("%q did not catch lie %d", l.rule, i)
+			}
+		}
+	}
+}
+
+func (l lie) toldOf(calls []*call) []*call {
+	told := slices.Clone(calls)
+	for i, k := range calls {
+		if l.in(k) {
+			told[i] = k.clone()
+			l.tell(told[i])
+		}
+	}
+	return told
+}
+
+func liesOfATakeover(truth *judge) []lie {
 	versionOf := func(k *call) *version {
 		if t := truth.tenants[k.Tenant]; t != nil && k.ok() {
 			return t.tokens[k.Token]
@@ -71,13 +100,13 @@ func TestEveryRuleCatchesALie(t *testing.T) {
 	}
 	stranded := func(k *call) bool { return k.Kind == "write" && versionOf(k) != nil && versionOf(k).stranded }
 	early := func(name string) func(*call) bool {
-		return func(k *call) bool { return kind(name)(k) && k.End.Before(faults[0].start) }
+		return func(k *call) bool { return kind(name)(k) && k.End.Before(truth.faults[0].start) }
 	}
 	newestToken := func(k *call) {
 		trunk := truth.tenants[k.Tenant].trunk
 		k.After = trunk[len(trunk)-1].token
 	}
-	lies := []lie{
+	return []lie{
 		{"P1 an acknowledged write is in force or in the ledger", code("owner_unreachable"), func(k *call) { k.Status, k.Body = 200, `{"epoch":1,"seq":1}` }},
 		{"P1 a write saved in both regions stays in force", stranded, func(k *call) { k.Write.Both = true }},
 		{"P1 a stranded write is in the ledger once", final("ledger"), swap(`"items"`, `"dropped"`)},
@@ -117,34 +146,66 @@ func TestEveryRuleCatchesALie(t *testing.T) {
 		{"P4 a far write is answered within a second", code("owner_unreachable"), func(k *call) { k.End = k.End.Add(time.Second) }},
 		{"P4 a far write is refused once the link is down", code("owner_unreachable"), swap("not_applied", "unknown")},
 		{"P4 a cut and its lag are reported", kind("status"), swap(`"lag_seconds"`, `"other"`)},
+		{"P4 lag in a cut is known, and no more than the cut", kind("status"), swap(`"lag_seconds"`, `"lag_seconds":1e9,"other"`)},
 		{"P4 lag covers all the time apart", kind("status"), swap(`"lag_seconds"`, `"other"`)},
 		{"P4 lag covers what reads still lack", kind("status"), swap(`"lag_seconds"`, `"other"`)},
 		{"P5 both regions hold the same", final("digest"), func(k *call) { swap(`"digest":"`, `"digest":"`+k.Region)(k) }},
 		{"P5 the final records are what the writes in force leave", early("list"), func(k *call) { k.Final = true }},
 		{"P6 a restarted node shows no less than before", func(k *call) bool { return early("list")(k) && k.answer().Seq == 0 }, later(time.Minute)},
 	}
-	for rule := range truth.rules {
-		if !slices.ContainsFunc(lies, func(l lie) bool { return l.rule == rule }) {
-			t.Errorf("no lie tests %q", rule)
-		}
+}
+
+func liesOfRivals(truth *judge) []lie {
+	during := func(kind string, also func(*call) bool) func(*call) bool {
+		return func(k *call) bool { return truth.faults.excuse(k, kind, "") && also(k) }
 	}
-	for _, l := range lies {
-		told := make([]*call, len(calls))
-		for i, k := range calls {
-			if told[i] = k; l.in(k) {
-				told[i] = k.clone()
-				l.tell(told[i])
+	deletes := func(k *call) bool { return kind("write")(k) && k.Write.Ops[0].Doc == "" }
+	over := func(way, name string) func(*call) bool {
+		return func(k *call) bool { return k.Way == way && kind(name)(k) }
+	}
+	laterPages := func(k *call) bool { return kind("page")(k) && k.Page.LastKey != "" }
+	probe := func(name string) func(*call) bool {
+		return func(k *call) bool { return k.Kind == "probe" && k.Subject == name }
+	}
+	succeed := func(k *call) { k.Status, k.Body = 200, "{}" }
+	return []lie{
+		{"P1 an acknowledged replay is in force or in the ledger", kind("discard"), swap(`"discarded"`, `"replayed"`)},
+		{"P1 an acknowledged decision stands", final("ledger"), swap(`"replayed"`, `"open"`)},
+		{"P1 an acknowledged write is in force or in the ledger", deletes, swap(`"seq":`, `"seq":1`)},
+		{"P1 the largest record is kept", final("largest"), swap("mebibyte", "kibibyte")},
+		{"P2 of two rivals the higher term wins, and East a tie", during("winning", kind("write")), func(k *call) { k.Region = other(k.Region) }},
+		{"P3 a read shows one prefix of the order", over("unary", "get"), swap("twelve", "eleven")},
+		{"P3 a read shows one prefix of the order", over("stream", "list"), swap("twelve", "eleven")},
+		{"P3 a version has one ETag", kind("list"), swap(`"etag":"`, `"etag":"x`)},
+		{"P3 paging repeats no record and skips none", kind("page"), swap(`"next"`, `"other"`)},
+		{"P3 paging repeats no record and skips none", kind("page"), swap("twelve", "eleven")},
+		{"P3 paging repeats no record and skips none", kind("page"), func(k *call) { k.Page.Limit = 1 }},
+		{"P3 paging repeats no record and skips none", kind("page"), func(k *call) { k.Page.Prefix = "b" }},
+		{"P3 paging repeats no record and skips none", laterPages, func(k *call) { k.Page.LastKey = "" }},
+		{"P3 paging repeats no record and skips none", laterPages, func(k *call) { k.Page.LastKey = "d" }},
+		{"P3 a limit is where the documents put it", probe("a larger one"), succeed},
+		{"P3 a limit is where the documents put it", probe("the largest record"), fail("too_large")},
+		{"P3 a log's rejoins name what was stranded", final("log"), swap(`"cut":`, `"cut":1`)},
+		{"P3 a log's rejoins name what was stranded", final("log"), swap(`"cut":`, `"other":`)},
+		{"P3 a log's reader misses no entry", func(k *call) bool { return kind("log")(k) && k.Offset > 1 }, func(k *call) { k.Offset-- }},
+		{"P4 a refused write is never applied", deletes, fail("unavailable")},
+		{"P5 tenants and statuses count what is there", final("status"), swap(`"stranded_open":`, `"stranded_open":1`)},
+		{"P5 tenants and statuses count what is there", final("tenants"), swap(`"seq":`, `"seq":1`)},
+		{"P6 an accepted move comes to an end", func(k *call) bool { return k.Kind == "move" }, succeed},
+		{"P6 an accepted move comes to an end", func(k *call) bool { return k.Kind == "move" || k.Kind == "operations" }, func(k *call) {
+			if swap(`"state":"done"`, `"state":"running"`)(k); k.Kind == "move" {
+				k.Status, k.Body = 202, `{"id":"`+k.Region+`-2"}`
 			}
-		}
-		if tally := check(told, faults).rules[l.rule]; tally == nil || tally.broken == 0 {
-			t.Errorf("%q did not catch its lie", l.rule)
-		}
+		}},
+		{"P6 a region that waits for a word answers nothing", during("waiting", func(k *call) bool { return k.Kind == "get" }), succeed},
+		{"P6 a region that was vouched for goes on", during("vouched", kind("write")), fail("fenced")},
+		{"P6 a vouch is recorded", final("audit"), swap(`"vouch"`, `"move"`)},
 	}
 }
 
 // These rules speak only of faults that the sample does not have, so here it is the faults that lie.
 func TestRulesOfOtherFaults(t *testing.T) {
-	calls, _ := sample(t)
+	calls, _ := sample(t, "takeover")
 	start, end := calls[0].Start, calls[len(calls)-1].End
 	for _, k := range calls {
 		if k.Final && k.Kind == "log" {
@@ -166,7 +227,7 @@ func TestRulesOfOtherFaults(t *testing.T) {
 }
 
 func TestAnExcuseCoversOnlyWhatItsFaultExplains(t *testing.T) {
-	calls, _ := sample(t)
+	calls, _ := sample(t, "takeover")
 	start, end := calls[0].Start, calls[len(calls)-1].End
 	for _, k := range calls {
 		k.Unconfirmed = true
@@ -209,6 +270,9 @@ func (k call) clone() *call {
 	if k.Write != nil {
 		w := *k.Write
 		w.Ops, k.Write = slices.Clone(w.Ops), &w
+	}
+	if k.Page != nil {
+		k.Page = new(*k.Page)
 	}
 	return &k
 }

@@ -19,6 +19,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 const (
@@ -41,8 +43,10 @@ type client struct {
 }
 
 type node struct {
-	Name, HTTP string
-	busy       chan struct{}
+	Name, HTTP, GRPC string
+	busy             chan struct{}
+	conn             *grpc.ClientConn
+	stream           stream
 }
 
 // record runs work with a client whose calls are appended to the file at path.
@@ -90,6 +94,9 @@ func connect(cluster string) (*client, error) {
 	for _, region := range regions {
 		for _, n := range c.Regions[region] {
 			n.busy = make(chan struct{}, callsPerNode)
+			if err := n.dial(trust); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return c, nil
@@ -107,9 +114,12 @@ func (c *client) send(k call, method, path, body string) *call {
 	default:
 		return &k
 	}
-	k.Node, k.Start = n.Name, c.now()
-	var failure *net.OpError
-	k.Unsent = errors.As(c.exchange(&k, method, n.HTTP+path, body), &failure) && failure.Op == "dial"
+	if k.Node, k.Way, k.Start = n.Name, n.way(&k), c.now(); k.Way != "" {
+		c.overGRPC(n, &k)
+	} else {
+		var failure *net.OpError
+		k.Unsent = errors.As(c.overHTTP(&k, method, n.HTTP+path, body), &failure) && failure.Op == "dial"
+	}
 	k.End = c.now()
 
 	c.mu.Lock()
@@ -120,12 +130,14 @@ func (c *client) send(k call, method, path, body string) *call {
 	return &k
 }
 
-func (c *client) exchange(k *call, method, address, body string) error {
+func (c *client) overHTTP(k *call, method, address, body string) error {
 	request, err := http.NewRequest(method, address, strings.NewReader(c.bulk.add(body)))
 	if err != nil {
 		return err
 	}
-	request.GetBody = nil // or net/http would repeat a keyed write unseen
+	if k.Write != nil { // net/http would repeat it unseen, having a key and a body that is empty or can be read again
+		request.Body, request.GetBody = io.NopCloser(request.Body), nil
+	}
 	set := func(wanted bool, name, value string) {
 		if wanted {
 			request.Header.Set(name, value)
@@ -133,6 +145,7 @@ func (c *client) exchange(k *call, method, address, body string) error {
 	}
 	set(true, "Authorization", "Bearer "+c.Token)
 	set(k.After != "", "Homeport-After", k.After)
+	set(k.header[0] != "", k.header[0], k.header[1])
 	if w := k.Write; w != nil {
 		set(true, "Idempotency-Key", w.ID)
 		set(w.Epoch != 0, "Homeport-Epoch", strconv.Itoa(w.Epoch))
@@ -147,7 +160,7 @@ func (c *client) exchange(k *call, method, address, body string) error {
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	if err == nil {
-		k.Status, k.Body = response.StatusCode, c.bulk.remove(string(text))
+		k.Status, k.Body = response.StatusCode, c.bulk.remove(strings.ReplaceAll(string(text), largest, abridged))
 		k.ETag, k.Token = response.Header.Get("ETag"), response.Header.Get("Homeport-Token")
 		k.Unconfirmed = response.Header.Get("Homeport-Unconfirmed") == "true"
 	}
@@ -162,7 +175,11 @@ func (c *client) create(region, tenant, home string) *call {
 func (c *client) write(region, tenant string, w *write) *call {
 	k := call{Region: region, Kind: "write", Tenant: tenant, Write: w}
 	if len(w.Ops) == 1 {
-		return c.send(k, "PUT", "/v1/tenants/"+tenant+"/records/"+w.Ops[0].Key, w.Ops[0].Doc)
+		method := "PUT"
+		if w.Ops[0].Doc == "" {
+			method = "DELETE"
+		}
+		return c.send(k, method, "/v1/tenants/"+tenant+"/records/"+w.Ops[0].Key, w.Ops[0].Doc)
 	}
 	var ops []string
 	for _, o := range w.Ops {
@@ -175,11 +192,13 @@ func (c *client) write(region, tenant string, w *write) *call {
 	return c.send(k, "POST", "/v1/tenants/"+tenant+"/commits", `{"ops":[`+strings.Join(ops, ",")+`]}`)
 }
 
-// read gets one key, or lists the tenant if there is none.
+// read gets one key or one page, or lists the tenant if the call names neither.
 func (c *client) read(k call) *call {
 	path := "/v1/tenants/" + k.Tenant + "/records"
 	if k.Kind = "list"; k.Subject != "" {
 		k.Kind, path = "get", path+"/"+k.Subject
+	} else if p := k.Page; p != nil {
+		k.Kind, path = "page", fmt.Sprintf("%s?limit=%d&prefix=%s&cursor=%s", path, p.Limit, p.Prefix, url.QueryEscape(p.Cursor))
 	}
 	return c.send(k, "GET", path, "")
 }

@@ -27,6 +27,58 @@ func (j *judge) checkConvergence() {
 	}
 	j.demand("P1 takeovers count what they stranded", counted == len(j.final("east", "ledger")), counted)
 	j.checkFollowers()
+	j.checkRejoins()
+	j.checkCounts()
+	j.checkMoves()
+}
+
+// checkMoves demands that the region which accepted a move has seen it to an end, whatever befell its nodes.
+func (j *judge) checkMoves() {
+	const remembered = 1000
+	for _, k := range j.calls {
+		operations := j.final(k.Region, "operations")
+		if k.Kind != "move" || !k.ok() || len(operations) == 0 || len(operations) >= remembered || j.faults.disksLostSince(k.Start, k.Region) {
+			continue
+		}
+		id := k.answer().ID
+		ended := slices.ContainsFunc(operations, func(o answer) bool { return o.ID == id && (o.State == "done" || o.State == "failed") })
+		j.demand("P6 an accepted move comes to an end", ended, k)
+	}
+}
+
+// checkCounts demands that a status at rest agrees with the lists, and those with the logs.
+func (j *judge) checkCounts() {
+	const rule = "P5 tenants and statuses count what is there"
+	owned, open := map[string]int{}, 0
+	for _, listed := range j.final("east", "tenants") {
+		if owned[listed.Owner]++; j.tenants[listed.Tenant] != nil {
+			j.demand(rule, listed.Owner == writer(listed.Epoch) && listed.Seq == len(j.tenants[listed.Tenant].trunk)-1, listed)
+		}
+	}
+	for _, item := range j.final("east", "ledger") {
+		if item.State == "open" {
+			open++
+		}
+	}
+	for _, region := range regions {
+		for _, status := range j.final(region, "status") {
+			j.demand(rule, status.TenantsOwned == owned[region] && status.StrandedOpen == open, region, status, owned[region], open)
+		}
+	}
+}
+
+// checkRejoins demands that a log's rejoin entries name exactly the writes that are stranded, since its readers learn it no other way.
+func (j *judge) checkRejoins() {
+	cuts := map[string]int{} // by log, the lowest that a later entry names
+	for _, e := range slices.Backward(j.final("east", "log")) {
+		cut, named := cuts[e.Name]
+		switch {
+		case e.Kind == "rejoin" && (!named || e.Cut < cut):
+			cuts[e.Name] = e.Cut
+		case e.Kind == "write":
+			j.demand("P3 a log's rejoins name what was stranded", e.Stranded == (named && e.Offset > cut), e, cut)
+		}
+	}
 }
 
 // checkFollowers demands that what a reader of a log was given is still there, at most flagged as stranded.
@@ -35,15 +87,21 @@ func (j *judge) checkFollowers() {
 		log    string
 		offset int
 	}
-	kept := map[position]answer{}
+	kept, next, last := map[position]answer{}, map[position]int{}, map[string]int{}
 	for _, e := range j.final("east", "log") {
 		kept[position{e.Name, e.Offset}] = e
+		next[position{e.Name, last[e.Name]}], last[e.Name] = e.Offset, e.Offset
 	}
 	for _, k := range j.calls {
 		if k.Kind != "log" || k.Final || j.faults.excuse(k, "lost-disks", k.Region) {
 			continue
 		}
+		had := k.Offset
 		for _, e := range k.answer().Items {
+			if had > 0 {
+				j.demand("P3 a log's reader misses no entry", next[position{k.Subject, had}] == e.Offset, k, had, e.Offset)
+			}
+			had = e.Offset
 			now := kept[position{k.Subject, e.Offset}]
 			e.Name, e.Stranded = k.Subject, e.Stranded || now.Stranded
 			j.demand("P3 a log's entries never change", reflect.DeepEqual(e, now), k, e, now)

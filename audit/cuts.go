@@ -72,6 +72,7 @@ func (j *judge) checkService(cut fault, calls []*call) {
 		switch {
 		case k.Kind == "status" && age > 2*time.Second:
 			j.demand("P4 a cut and its lag are reported", a.State == "serving" && !a.Link.Up && a.Link.Lag > (age-slack/4).Seconds(), k)
+			j.demand("P4 lag in a cut is known, and no more than the cut", a.Link.Lag < (k.End.Sub(cut.start)+3*slack).Seconds(), k)
 		case (k.Kind == "get" || k.Kind == "list") && k.After == "":
 			j.demand("P4 reads are served in a cut", served, k)
 		case k.Kind != "write" || k.Write.Both:

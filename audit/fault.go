@@ -16,6 +16,9 @@ import (
 //	restart     the target was stopped by START, and nothing of it ran again until END
 //	false-word  an operator confirmed a live region down, so P2 is not promised
 //	lost-disks  what the target region acknowledged in this time may be gone with its disks
+//	waiting     the target region restarted, and has nobody to confirm it
+//	vouched     the target region was vouched for, truthfully, just before START
+//	winning     each region has taken over from the other, and the target's term is the one that must win
 //
 // A "pause" of a region also keeps the two apart. Any fault of one node must soon be over for the others.
 // Any other kind only says that the cluster was disturbed, so that a cut near it need not be harmless.
@@ -69,6 +72,10 @@ func (all faults) excuse(k *call, kind, target string) bool {
 	return slices.ContainsFunc(all, func(f fault) bool {
 		return f.kind == kind && (target == "" || f.target == target) && f.overlaps(k.Start, k.End)
 	})
+}
+
+func (all faults) disksLostSince(moment time.Time, region string) bool {
+	return slices.ContainsFunc(all, func(f fault) bool { return f.kind == "lost-disks" && f.target == region && f.end.After(moment) })
 }
 
 // alone says that nothing else disturbed the cluster during the fault, or shortly before it.

@@ -39,14 +39,16 @@ func finish(c *client, calls []*call) error {
 		_, err := insist(func() *call { return c.read(call{Region: region, Tenant: tenant, Final: true}) })
 		return err
 	})
-	for _, kind := range [][2]string{{"tenants", "/v1/tenants"}, {"ledger", "/v1/stranded"}, {"takeovers", "/v1/takeovers"}} {
+	lists := [][2]string{{"tenants", "/v1/tenants"}, {"ledger", "/v1/stranded"}, {"takeovers", "/v1/takeovers"}, {"audit", "/v1/audit"}, {"operations", "/v1/operations"}}
+	for _, kind := range lists {
 		err = errors.Join(err, each(kind[1:], func(region, path string) error {
 			_, err := c.pages(call{Region: region, Kind: kind[0], Final: true}, path)
 			return err
 		}))
 	}
-	err = errors.Join(err, each([]string{"/v1/digest"}, func(region, path string) error {
-		_, err := insist(func() *call { return c.send(call{Region: region, Kind: "digest", Final: true}, "GET", path, "") })
+	singles := [][2]string{{"digest", "/v1/digest"}, {"status", "/v1/status"}, {"largest", probeTenant + "/records/largest"}}
+	err = errors.Join(err, each(singles, func(region string, kind [2]string) error {
+		_, err := insist(func() *call { return c.send(call{Region: region, Kind: kind[0], Final: true}, "GET", kind[1], "") })
 		return err
 	}))
 	return errors.Join(err, readLogs(c, calls))

@@ -18,7 +18,8 @@ type place struct {
 func placeOf(entry answer) place {
 	p := place{epoch: entry.Epoch, seq: entry.Seq}
 	if len(entry.Ops) > 0 {
-		p.id = writeOf(string(entry.Ops[0].Value))
+		first := entry.Ops[0]
+		p.id = cmp.Or(writeOf(string(first.Value)), first.Delete+first.Key)
 	}
 	return p
 }
@@ -29,6 +30,7 @@ type version struct {
 	place
 	ops      []op
 	stranded bool
+	salvaged bool // it is in the ledger alone
 	parent   *version
 	records  map[string]*version // which version put each key
 	sent     time.Time           // it cannot have existed before this
@@ -99,24 +101,32 @@ func (j *judge) gather() {
 			t.ledger = append(t.ledger, item)
 		}
 	}
+	last := map[string]map[*tenant]*version{} // by log, each tenant's last write since a rejoin
 	for _, e := range j.final("east", "log") {
+		if last[e.Name] == nil || e.Kind == "rejoin" {
+			last[e.Name] = map[*tenant]*version{}
+		}
 		if t := j.tenants[e.Tenant]; t != nil && e.Kind == "write" {
 			j.demand("P2 an epoch is written by its own region", strings.HasPrefix(e.Name, writer(e.Epoch)), e.Name, e.Offset)
-			t.add(e)
+			v := t.add(e)
+			if before := last[e.Name][t]; v.stranded && before != nil && before.stranded {
+				v.parent = before // the first of a stranded run stands on the trunk
+			}
+			last[e.Name][t] = v
 		}
 	}
 	for _, t := range j.tenants {
 		// What was salvaged from a shard that had to be re-seeded may be in the ledger alone.
 		for _, item := range t.ledger {
 			if item.Stranded = true; t.at(placeOf(item)) == nil {
-				t.add(item)
+				t.add(item).salvaged = true
 			}
 		}
 		j.link(t)
 	}
 }
 
-func (t *tenant) add(e answer) {
+func (t *tenant) add(e answer) *version {
 	v := &version{place: placeOf(e), stranded: e.Stranded}
 	for _, o := range e.Ops {
 		v.ops = append(v.ops, op{o.Put + o.Delete + o.Key, string(o.Value)})
@@ -129,6 +139,7 @@ func (t *tenant) add(e answer) {
 	} else {
 		t.trunk = append(t.trunk, v)
 	}
+	return v
 }
 
 func (j *judge) link(t *tenant) {
@@ -140,15 +151,16 @@ func (j *judge) link(t *tenant) {
 		j.demand("P3 no gap or duplicate in a tenant's order", v.seq == parent.seq+1 && v.epoch >= parent.epoch, parent.place, v.place)
 		v.grow(parent)
 	}
-	// A stranded write stands on the write before it that has the highest epoch not above its own.
 	for i, v := range t.branches {
-		parent := t.trunk[0]
-		for _, p := range append(t.branches[:i:i], t.trunk[min(max(v.seq, 1), len(t.trunk))-1]) {
-			if p.seq == v.seq-1 && p.epoch <= v.epoch && p.epoch >= parent.epoch {
-				parent = p
+		parent := cmp.Or(v.parent, t.trunk[min(max(v.seq, 1), len(t.trunk))-1])
+		if v.salvaged { // no log says what it stood on: take the write before it with the highest epoch not above its own
+			for _, p := range t.branches[:i] {
+				if p.seq == v.seq-1 && p.epoch <= v.epoch && (parent.seq != p.seq || parent.epoch > v.epoch || p.epoch > parent.epoch) {
+					parent = p
+				}
 			}
 		}
-		j.demand("P3 no gap or duplicate in a tenant's order", v.seq == parent.seq+1, v.place)
+		j.demand("P3 no gap or duplicate in a tenant's order", v.seq == parent.seq+1 && v.epoch >= parent.epoch, v.place)
 		v.grow(parent)
 	}
 }

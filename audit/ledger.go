@@ -40,11 +40,30 @@ func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 	}[item.State]
 	j.demand("P1 a ledger item's state is true", fair, item.ID, item.State, v.place)
 	j.facts["ledger items "+item.State]++
+	for _, k := range slices.Concat(replays, discards) {
+		j.checkDecision(t, k, item, v)
+	}
 
 	forced := slices.ContainsFunc(replays, func(k *call) bool { return k.Force })
 	if item.State == "replayed" && again != nil && !forced {
 		unchanged := !slices.ContainsFunc(item.Ops, func(o itemOp) bool { return again.parent.doc(o.Key) != string(o.Before) })
 		j.demand("P1 an unforced replay overwrites nothing", unchanged, replays, again.place)
+	}
+}
+
+// checkDecision holds an acknowledged replay or discard to P1. Like any write it may be stranded, but only if the regions parted.
+func (j *judge) checkDecision(t *tenant, k *call, item answer, v *version) {
+	if !k.ok() || j.faults.excuse(k, "lost-disks", "") {
+		return
+	}
+	if k.answer().State == "replayed" {
+		made := slices.ContainsFunc(t.applied[v.id], func(again *version) bool { return again != v })
+		j.demand("P1 an acknowledged replay is in force or in the ledger", made, k)
+	}
+	if !slices.ContainsFunc(j.faults, func(f fault) bool {
+		return (f.parts() || f.kind == "failover") && f.overlaps(k.Start, k.End.Add(slack))
+	}) {
+		j.demand("P1 an acknowledged decision stands", item.State != "open", k)
 	}
 }
 

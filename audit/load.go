@@ -33,6 +33,7 @@ type belief struct {
 	etags  map[string]string
 	tokens []string
 	writes []*write
+	slips  []string // keys that are each put once, and then deleted by a write of that name
 }
 
 func load(stop context.Context, c *client, rate int) (err error) {
@@ -45,6 +46,9 @@ func load(stop context.Context, c *client, rate int) (err error) {
 		b.adopt(name, 1+i%2)
 	}
 	if b.logs, err = c.pages(call{Region: "east", Kind: "logs"}, "/v1/logs"); err != nil {
+		return err
+	}
+	if err := probeLimits(c); err != nil {
 		return err
 	}
 	fmt.Println("sending load")
@@ -89,11 +93,13 @@ func (b *buyers) act() {
 		b.save(t)
 	case dice < 490:
 		b.repeat(region, t)
-	case dice < 950:
+	case dice < 920:
 		b.look(region, t)
-	case dice < 970:
+	case dice < 940:
+		b.walk(region, t)
+	case dice < 960:
 		b.send(call{Region: region, Kind: "status"}, "GET", "/v1/status", "")
-	case dice < 990:
+	case dice < 980:
 		b.follow(region, pick(b.logs).Name)
 	case dice < 997:
 		b.reconcile(region, t)
@@ -115,6 +121,11 @@ func (b *buyers) save(t *belief) {
 	}
 	var region string
 	b.locked(func() {
+		if len(t.slips) > 0 && chance(0.1) {
+			w.ID, w.Ops, t.slips = t.slips[0], []op{{Key: t.slips[0]}}, t.slips[1:]
+		} else if slip := b.fresh(); len(t.slips) < 2 && chance(0.1) {
+			w.Ops, t.slips = append(w.Ops, op{slip, document(w.ID, slip)}), append(t.slips, slip)
+		}
 		if region = writer(t.epoch); chance(0.35) {
 			region = other(region)
 		}
@@ -152,7 +163,8 @@ func (b *buyers) try(region string, t *belief, w *write) *call {
 	k := b.write(region, t.name, w)
 	if a := k.answer(); k.ok() {
 		b.locked(func() {
-			t.epoch, t.etags[w.Ops[0].Key], t.tokens = max(t.epoch, a.Epoch), a.ETag, append(t.tokens, a.Token)
+			t.epoch, t.tokens = max(t.epoch, a.Epoch), append(t.tokens, a.Token)
+			t.etags[w.Ops[0].Key], t.etags[w.Ops[len(w.Ops)-1].Key] = a.ETag, a.ETag
 		})
 		if chance(0.15) {
 			b.read(call{Region: pick(regions), Tenant: t.name, Subject: w.Ops[0].Key, After: a.Token})
@@ -183,13 +195,12 @@ func (b *buyers) look(region string, t *belief) {
 }
 
 func (b *buyers) follow(region, log string) {
-	path := "/v1/logs/" + log
-	b.locked(func() {
-		if offset := b.offsets[region+log]; offset > 0 {
-			path += fmt.Sprint("?after=", offset)
-		}
-	})
-	if items := b.send(call{Region: region, Kind: "log", Subject: log}, "GET", path, "").answer().Items; len(items) > 0 {
+	k, path := call{Region: region, Kind: "log", Subject: log}, "/v1/logs/"+log
+	b.locked(func() { k.Offset = b.offsets[region+log] })
+	if k.Offset > 0 {
+		path += fmt.Sprint("?after=", k.Offset)
+	}
+	if items := b.send(k, "GET", path, "").answer().Items; len(items) > 0 {
 		b.locked(func() { b.offsets[region+log] = items[len(items)-1].Offset })
 	}
 }

@@ -12,8 +12,7 @@ func (j *judge) checkMachines() {
 			continue
 		}
 		for _, k := range j.calls {
-			asksForData := k.Kind == "write" || k.Kind == "get" || k.Kind == "list"
-			if asksForData && k.Node != f.target && f.surrounds(k) && k.Start.Sub(f.start) > handover {
+			if k.asksForData() && k.Node != f.target && f.surrounds(k) && k.Start.Sub(f.start) > handover {
 				j.demand("P6 one machine's fault is over in seconds for the others", k.served(), k)
 			}
 		}

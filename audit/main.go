@@ -1,7 +1,7 @@
 // Audit judges a running Homeport cluster against its documented promises, from the outside.
 //
-// It was written from the documents alone, speaks only plain HTTP, and imports nothing of the
-// project, so that it cannot share a mistake with the server or with the project's other checker.
+// It was written from the documents alone, speaks plain HTTP and gRPC, and imports nothing of the project but
+// the generated messages, so that it cannot share a mistake with the server or with the project's other checker.
 // It trusts one clock: its own machine's. See docs/promises.md.
 //
 //	audit load   CLUSTER.JSON RECORD [RATE]   send load until interrupted, while someone makes faults

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // checkReads demands that every read shows one version, and no older one than its token or a restart allows.
 func (j *judge) checkReads(t *tenant) {
@@ -45,7 +48,7 @@ func (j *judge) checkPage(t *tenant, k *call) (shown *version) {
 	t.any(k, k.Region, max(page.Seq, 0), func(v *version) bool {
 		if v.seq == page.Seq && v.epoch <= page.Epoch && len(v.records) == len(page.Items) &&
 			!slices.ContainsFunc(page.Items, func(i answer) bool { return v.doc(i.Key) != string(i.Value) }) &&
-			(shown == nil || v.epoch > shown.epoch) {
+			(shown == nil || cmp.Or(t.doubts(shown, k)-t.doubts(v, k), v.epoch-shown.epoch) > 0) {
 			shown = v
 		}
 		return false
@@ -67,6 +70,19 @@ func (j *judge) checkPage(t *tenant, k *call) (shown *version) {
 		j.demand("P3 a token gives read-your-writes", shown.includes(after), k, after.place)
 	}
 	return shown
+}
+
+// doubts counts what speaks against a page being of this version. Rivals may each have applied one write, under one seq.
+func (t *tenant) doubts(v *version, k *call) (n int) {
+	for _, item := range k.answer().Items {
+		if by := v.records[item.Key]; by.etag != "" && by.etag != item.ETag {
+			n++
+		}
+	}
+	if named := t.tokens[k.Token]; named != nil && named != v {
+		n++
+	}
+	return n
 }
 
 func (j *judge) checkGet(t *tenant, k *call) {

@@ -18,18 +18,22 @@ func other(region string) string { return regions[1-slices.Index(regions, region
 // writer is the region that may write under an epoch.
 func writer(epoch int) string { return regions[1-epoch%2] }
 
-// A call is one HTTP request and what came back. A record is a file of them, in gzipped JSON lines.
+// A call is one request and what came back. A record is a file of them, in gzipped JSON lines.
 type call struct {
 	Start, End   time.Time
 	Region, Node string
-	Kind         string // create, write, get, list, status, log, move, ledger, replay, discard, takeovers, tenants or digest
+	Kind         string // create, write, get, list, page, status, log, move, ledger, replay, discard, probe, or what finish reads
+	Way          string `json:",omitempty"` // over gRPC, unary or stream
 	Final        bool   `json:",omitempty"` // made with the cluster at rest
 
 	Tenant  string `json:",omitempty"`
 	Subject string `json:",omitempty"` // the key, log, ledger item or home that it is about
 	After   string `json:",omitempty"`
+	Offset  int    `json:",omitempty"` // the last that a log's reader was given
 	Force   bool   `json:",omitempty"`
 	Write   *write `json:",omitempty"`
+	Page    *page  `json:",omitempty"`
+	header  [2]string
 
 	Unsent bool   `json:",omitempty"` // no connection could be made
 	Status int    `json:",omitempty"` // zero if no answer came
@@ -41,7 +45,7 @@ type call struct {
 }
 
 // A write is what a client wants saved, however often it asks. Its ID is its idempotency key, and is
-// also in its first document, so that it can be recognised wherever it turns up.
+// also in its first document, or is the key of a lone delete, so that it can be recognised wherever it turns up.
 type write struct {
 	ID    string
 	Ops   []op
@@ -80,7 +84,8 @@ type answer struct {
 	Tenant, Home, Owner, Deposed      string
 	ID, Name, Key, Kind, From, Digest string
 	Value                             doc
-	Offset                            int
+	Action                            string
+	Offset, Cut                       int
 	Stranded                          bool
 	Items                             []answer
 	Next                              string
@@ -91,6 +96,8 @@ type answer struct {
 		Backlog int     `json:"backlog_events"`
 	}
 	IdempotencyKey  string `json:"idempotency_key"`
+	StrandedOpen    int    `json:"stranded_open"`
+	TenantsOwned    int    `json:"tenants_owned"`
 	StrandedWrites  int    `json:"stranded_writes"`
 	UndoneCreations int    `json:"undone_creations"`
 	LossWindows     []doc  `json:"loss_windows"`
@@ -110,6 +117,10 @@ func (c *call) answer() (a answer) {
 
 func (c *call) ok() bool { return c.Status/100 == 2 }
 
+func (c *call) asksForData() bool {
+	return c.Kind == "write" || c.Kind == "get" || c.Kind == "list" || c.Kind == "page"
+}
+
 // served says that the answer was about the request, and not about the cluster's health.
 func (c *call) served() bool { return c.Status != 0 && c.Status < 429 }
 
@@ -119,7 +130,7 @@ func (c *call) refused() bool { return c.Unsent || strings.Contains(c.Body, `"ou
 func (c *call) String() string {
 	sent, _ := json.Marshal(c.Write)
 	return fmt.Sprintf("%.3f +%v %s %s %s %s after=%q %.300s -> %d %.400s", float64(c.Start.UnixMilli())/1000,
-		c.End.Sub(c.Start).Round(time.Millisecond), c.Node, c.Kind, c.Tenant, c.Subject, c.After, sent, c.Status, strings.TrimSpace(c.Body))
+		c.End.Sub(c.Start).Round(time.Millisecond), c.Node+" "+c.Way, c.Kind, c.Tenant, c.Subject, c.After, sent, c.Status, strings.TrimSpace(c.Body))
 }
 
 // readRecord returns the calls in the order in which they began.
