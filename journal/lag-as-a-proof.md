@@ -39,14 +39,15 @@ The command line and the console say *unknown*. The metric is `+Inf`, which pass
 - **Lag reads one crossing higher:** 35 ms on our link. It used to be dated by half the round trip, which is an estimate, and wrong
   on a link whose directions differ. It also reads 1% high, for the slowest clock that we allow. The benchmark's `lag_ms` is timed by a client, and is not affected.
 - **A region that restarts in a cut says unknown,** even with sound disks and right clocks. It cannot know that they are.
-- A question to two neighbours twice a second, and a quorum read of each shard three times a second.
+- A question to two neighbours twice a second, and a quorum read of each shard three times a second. Two idle clusters of six nodes, side by side for
+  three spells of 15 s, used 1.23, 1.27 and 1.25 s of CPU before, and 1.48, 1.49 and 1.41 s after: a quarter of a percent of a core for each node.
 
 ## Wrong guesses
 
 - *That a heartbeat is true if its date is.* A leader that wakes from a pause believes for a moment that it leads, and sends the log's old end under a new
   date. If the twin cannot hear its successor, a write five seconds old was missing behind a lag of 0.04 s. No audit had found that. Now a heartbeat is a mark only
-  within 650 ms of a quorum read, since followers wait 750 ms before they elect another. One gap is left: a leader that hands over and is cut off from both
-  its peers in that instant. It is worth 650 ms at most, and only if the twin hears it and not its successor.
+  within 650 ms of a quorum read, since followers wait 750 ms before they elect another. A gap is left where they do not wait: a leader that hands over,
+  and is cut off from both its peers in that instant. It is worth 650 ms at most, and only if the twin hears it and not its successor.
 - *That every acknowledged write is owed.* The simulator now holds each status, with no tolerance, to when its region last heard from the other and to the oldest write
   that no copy has. Its only two complaints were about writes lost with their region's disks, which will never come. That is a loss, and tokens report it.
 

@@ -29,3 +29,7 @@ and the 99th grew more. On the full-size cluster its first version gave 22.5 and
 **Later.** The least pace became what is left over the time that is left, so that the largest backlog inherits the pace of those that end. Its deadline is 250 s,
 and it may reach 48,000 a second: by arithmetic the cell with the busiest tenant needs 28,000, which matters if one node leads all its shards.
 [Draining a backlog](draining-a-backlog.md) has what an event costs.
+
+**Later still.** The deadline lived in one leader's memory, so a new leader began the 250 s again: five seconds into a drain, a test read 0.5 s. The time spent and
+the entries left now ride with each batch into the shard's state. Nothing tries to tell a handover from a cut. After any break the time spent is scaled by the
+share of the backlog that is old, which gives back next to nothing after a handover, and next to all after a long cut.

@@ -1180,9 +1180,11 @@ type ShardStatus struct {
 	Alarm         string `protobuf:"bytes,14,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	RaftTerm      uint64 `protobuf:"varint,15,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// Whose takeover began the term. Rivals may have used the same number.
-	Ruler         Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ruler Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
+	// How long it has been catching up, under any leader. The pace rises so that this ends within 250 s.
+	DrainingSeconds float64 `protobuf:"fixed64,17,opt,name=draining_seconds,json=drainingSeconds,proto3" json:"draining_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1325,6 +1327,13 @@ func (x *ShardStatus) GetRuler() Region {
 		return x.Ruler
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *ShardStatus) GetDrainingSeconds() float64 {
+	if x != nil {
+		return x.DrainingSeconds
+	}
+	return 0
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -2931,7 +2940,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"lagSeconds\x12%\n" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
-	"lagUnknown\"\xeb\x03\n" +
+	"lagUnknown\"\x96\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -2950,7 +2959,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0emissing_events\x18\r \x01(\x04R\rmissingEvents\x12\x14\n" +
 	"\x05alarm\x18\x0e \x01(\tR\x05alarm\x12\x1b\n" +
 	"\traft_term\x18\x0f \x01(\x04R\braftTerm\x12)\n" +
-	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\"\xef\x01\n" +
+	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12)\n" +
+	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

@@ -60,6 +60,7 @@ type Mirror struct {
 	streams []*stream         // by shard number
 	peers   []*peer
 	readers readers
+	pulsed  machine.Instant
 	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
 	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
 	near    *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
@@ -68,6 +69,7 @@ type Mirror struct {
 // New starts a node's end of the link.
 func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control, readers: readers{m: m}}
+	mr.pulsed = m.Now()
 	mr.copies = map[uint32]*marks{}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
@@ -123,11 +125,13 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 }
 
 func (mr *Mirror) pulse() {
-	standing := mr.lease.Standing()
+	standing, now := mr.lease.Standing(), mr.m.Now()
+	elapsed := now.Sub(mr.pulsed)
+	mr.pulsed = now
 	var owed float64
 	for _, s := range slices.Clone(mr.streams) {
 		s.pulse(standing)
-		owed += s.owed()
+		owed += s.owed(elapsed)
 	}
 	mr.admission.Spare.Owe(owed)
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
@@ -146,7 +150,7 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	if s := mr.stream(sh.ID); s != nil {
 		report.Linked = s.heardWithin(lostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
-		report.MissingEvents = max(s.twinEnd, a.Inbox.End) - a.Inbox.End
+		report.MissingEvents, report.DrainingSeconds = s.missing(), s.drain.spent.Seconds()
 		report.Settled = s.settled()
 	}
 	return report

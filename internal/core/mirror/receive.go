@@ -52,6 +52,9 @@ func (s *stream) watch(h mark) {
 	}
 }
 
+// missing counts the entries that the twin is known to have written, and that have not been applied here.
+func (s *stream) missing() uint64 { return s.twinEnd - min(s.shard.Account().Inbox.End, s.twinEnd) }
+
 // expected returns the offset at which the next batch must start.
 func (s *stream) expected() uint64 {
 	if s.proposals+len(s.held) > 0 {
@@ -105,6 +108,7 @@ func (s *stream) proposeHeld(lane *admission.Lane) {
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
 	s.drain.entries, s.drain.cost = s.drain.entries+len(batch.Entries), s.drain.cost+cost
+	batch.Drain = s.drain.encode()
 	lane.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
 		if s.proposals--; r.Response != nil {

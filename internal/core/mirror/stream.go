@@ -62,7 +62,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
 	s.marks = mr.copies[sh.ID]
-	s.ticked, s.drain.began = now, now
+	s.ticked, s.drain = now, drainOf(sh.State().Drain)
 	s.resetSender()
 	s.m.Soon(s.confirmLead)
 	return s

@@ -22,6 +22,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 	case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
+	c.state.Drain, c.shard.unsettled = b.Drain, true
 	var filed filing
 	wasOpen := a.CutOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
@@ -32,7 +33,6 @@ func (c *change) receive(b *shardpb.Batch) Result {
 			return refusedBatch("the shard has halted")
 		}
 		offset := c.extend(b.Origin, e, raw)
-		c.shard.unsettled = true
 		if b.StrandedBy != 0 {
 			c.fileReceived(&filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {

@@ -649,7 +649,9 @@ type Batch struct {
 	// The term that stranded all these entries, if one did.
 	StrandedBy uint64 `protobuf:"varint,5,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// Each an Entry.
-	Entries       [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Added by the receiver.
+	Drain         *Drain `protobuf:"bytes,7,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +728,75 @@ func (x *Batch) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+// Drain is how far the shard has got with a backlog, for its next leader. It is unset if there is none.
+type Drain struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SpentMs uint64                 `protobuf:"varint,2,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
+	// The entries that are yet to arrive.
+	Left          uint64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drain) Reset() {
+	*x = Drain{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drain) ProtoMessage() {}
+
+func (x *Drain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
+func (*Drain) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Drain) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Drain) GetSpentMs() uint64 {
+	if x != nil {
+		return x.SpentMs
+	}
+	return 0
+}
+
+func (x *Drain) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 // Tick is how time reaches a shard: as much as its leader saw pass.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -737,6 +808,7 @@ type Tick struct {
 	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
 	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	Drain       *Drain `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
 	// What both logs grew by meanwhile, and how much the replay window may hold.
 	LoggedBytes   uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	WindowBytes   uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
@@ -746,7 +818,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +830,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +843,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -816,6 +888,13 @@ func (x *Tick) GetBudgetBytes() uint64 {
 	return 0
 }
 
+func (x *Tick) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
 func (x *Tick) GetLoggedBytes() uint64 {
 	if x != nil {
 		return x.LoggedBytes
@@ -841,7 +920,7 @@ type Meet struct {
 
 func (x *Meet) Reset() {
 	*x = Meet{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +932,7 @@ func (x *Meet) String() string {
 func (*Meet) ProtoMessage() {}
 
 func (x *Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +945,7 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meet.ProtoReflect.Descriptor instead.
 func (*Meet) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Meet) GetTwin() *ownership.Account {
@@ -893,7 +972,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +984,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +997,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -940,7 +1019,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1031,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1044,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1001,7 +1080,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1092,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1105,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndoStep) GetBallast() []byte {
@@ -1060,7 +1139,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1151,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1164,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1141,7 +1220,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1232,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1245,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1245,7 +1324,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1336,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1349,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1414,7 +1493,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1505,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1518,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1479,7 +1558,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1570,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1583,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1568,7 +1647,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1659,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1672,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1634,7 +1713,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1725,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1738,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -1721,7 +1800,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1812,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1825,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -1775,6 +1854,8 @@ type State struct {
 	Milestones        []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	ReceiptGeneration uint32       `protobuf:"varint,8,opt,name=receipt_generation,json=receiptGeneration,proto3" json:"receipt_generation,omitempty"`
 	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
+	// As of the last batch or tick.
+	Drain *Drain `protobuf:"bytes,42,opt,name=drain,proto3" json:"drain,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -1799,7 +1880,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1892,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1905,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -1895,6 +1976,13 @@ func (x *State) GetGenerationBeganMs() uint64 {
 		return x.GenerationBeganMs
 	}
 	return 0
+}
+
+func (x *State) GetDrain() *Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
 }
 
 func (x *State) GetCommon() uint64 {
@@ -1994,7 +2082,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2094,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2107,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2068,7 +2156,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2168,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2181,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2130,7 +2218,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2230,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2243,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2230,7 +2318,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"V\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xb3\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xe0\x01\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2238,7 +2326,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\x82\x02\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\x12+\n" +
+	"\x05drain\x18\a \x01(\v2\x15.homeport.shard.DrainR\x05drain\"J\n" +
+	"\x05Drain\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\bspent_ms\x18\x02 \x01(\x04R\aspentMs\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\x04R\x04left\"\xaf\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2247,7 +2340,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x1d\n" +
 	"\n" +
 	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
-	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12!\n" +
+	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12+\n" +
+	"\x05drain\x18\b \x01(\v2\x15.homeport.shard.DrainR\x05drain\x12!\n" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\"K\n" +
 	"\x04Meet\x12/\n" +
@@ -2325,7 +2419,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xdc\x06\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x89\a\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2338,7 +2432,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
 	"milestones\x12-\n" +
 	"\x12receipt_generation\x18\b \x01(\rR\x11receiptGeneration\x12.\n" +
-	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x16\n" +
+	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12+\n" +
+	"\x05drain\x18* \x01(\v2\x15.homeport.shard.DrainR\x05drain\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -2398,7 +2493,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
@@ -2407,79 +2502,83 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Move)(nil),                      // 4: homeport.shard.Move
 	(*Resolve)(nil),                   // 5: homeport.shard.Resolve
 	(*Batch)(nil),                     // 6: homeport.shard.Batch
-	(*Tick)(nil),                      // 7: homeport.shard.Tick
-	(*Meet)(nil),                      // 8: homeport.shard.Meet
-	(*Vouch)(nil),                     // 9: homeport.shard.Vouch
-	(*Takeover)(nil),                  // 10: homeport.shard.Takeover
-	(*UndoStep)(nil),                  // 11: homeport.shard.UndoStep
-	(*Salvage)(nil),                   // 12: homeport.shard.Salvage
-	(*Seed)(nil),                      // 13: homeport.shard.Seed
-	(*Entry)(nil),                     // 14: homeport.shard.Entry
-	(*Undo)(nil),                      // 15: homeport.shard.Undo
-	(*Handover)(nil),                  // 16: homeport.shard.Handover
-	(*Resolution)(nil),                // 17: homeport.shard.Resolution
-	(*Item)(nil),                      // 18: homeport.shard.Item
-	(*Namesakes)(nil),                 // 19: homeport.shard.Namesakes
-	(*State)(nil),                     // 20: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 21: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 22: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 23: homeport.shard.Milestone
-	(*homeportv1.CommitRequest)(nil),  // 24: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 25: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 26: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 27: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 28: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 29: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 30: homeport.v1.StrandedState
+	(*Drain)(nil),                     // 7: homeport.shard.Drain
+	(*Tick)(nil),                      // 8: homeport.shard.Tick
+	(*Meet)(nil),                      // 9: homeport.shard.Meet
+	(*Vouch)(nil),                     // 10: homeport.shard.Vouch
+	(*Takeover)(nil),                  // 11: homeport.shard.Takeover
+	(*UndoStep)(nil),                  // 12: homeport.shard.UndoStep
+	(*Salvage)(nil),                   // 13: homeport.shard.Salvage
+	(*Seed)(nil),                      // 14: homeport.shard.Seed
+	(*Entry)(nil),                     // 15: homeport.shard.Entry
+	(*Undo)(nil),                      // 16: homeport.shard.Undo
+	(*Handover)(nil),                  // 17: homeport.shard.Handover
+	(*Resolution)(nil),                // 18: homeport.shard.Resolution
+	(*Item)(nil),                      // 19: homeport.shard.Item
+	(*Namesakes)(nil),                 // 20: homeport.shard.Namesakes
+	(*State)(nil),                     // 21: homeport.shard.State
+	(*TakeoverRecord)(nil),            // 22: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),               // 23: homeport.shard.OrderRecord
+	(*Milestone)(nil),                 // 24: homeport.shard.Milestone
+	(*homeportv1.CommitRequest)(nil),  // 25: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 26: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 27: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 28: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 29: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 30: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 31: homeport.v1.StrandedState
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	24, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	25, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	5,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	7,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	8,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
-	9,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	10, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	11, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
-	12, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	13, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	8,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	9,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	10, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	11, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
+	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	2,  // 12: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	25, // 13: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	25, // 14: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	26, // 15: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	25, // 16: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	27, // 17: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	14, // 18: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	25, // 19: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	20, // 20: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 21: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	28, // 22: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	15, // 23: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	16, // 24: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	17, // 25: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	29, // 26: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	25, // 27: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	25, // 28: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	25, // 29: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	25, // 30: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	25, // 31: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	30, // 32: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	14, // 33: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	25, // 34: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	30, // 35: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	27, // 36: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	21, // 37: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	22, // 38: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	23, // 39: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	29, // 40: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	29, // 41: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 13: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	26, // 14: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	27, // 15: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	26, // 16: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	7,  // 17: homeport.shard.Batch.drain:type_name -> homeport.shard.Drain
+	7,  // 18: homeport.shard.Tick.drain:type_name -> homeport.shard.Drain
+	28, // 19: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	15, // 20: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	26, // 21: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	21, // 22: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 23: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	29, // 24: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	16, // 25: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	17, // 26: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	18, // 27: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	30, // 28: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	26, // 29: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	26, // 30: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	26, // 31: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	26, // 32: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	26, // 33: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	31, // 34: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	15, // 35: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	26, // 36: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	31, // 37: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	28, // 38: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	22, // 39: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	23, // 40: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	24, // 41: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	7,  // 42: homeport.shard.State.drain:type_name -> homeport.shard.Drain
+	30, // 43: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	30, // 44: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -2508,7 +2607,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
