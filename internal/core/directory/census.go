@@ -19,7 +19,6 @@ type census struct {
 	recalled     *chart
 	asking       cooldown
 	reminding    cooldown
-	vouched      bool
 }
 
 // doubting reports whether the directory has yet to confirm a placement.
@@ -124,17 +123,10 @@ func (st *steward) found() *chart {
 	return change
 }
 
-// VouchDisks is an operator's word that the silent nodes will not be back. Leader only.
-func (s *Service) VouchDisks() {
-	if st := s.steward; st != nil && st.doubting() {
-		st.census.vouched = true
-		st.noticed()
-	}
-}
-
-// vouchedFor reports whether a group may go on with those of its voters that are here, copies or not.
+// vouchedFor reports whether a group may go on with those of its voters that are here, copies or not,
+// on an operator's word that the silent nodes will not be back.
 func (st *steward) vouchedFor(voters []string) bool {
-	return st.census.vouched && 2*len(without(voters, st.unreported())) > len(voters)
+	return st.host.Vouched() && 2*len(without(voters, st.unreported())) > len(voters)
 }
 
 // confirmGroups makes sure of each group whose whereabouts have become clear.

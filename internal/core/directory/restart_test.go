@@ -239,3 +239,23 @@ func TestRemovedFoundersDoNotFoundTheRegionAgain(t *testing.T) {
 	r.settle()
 	r.awaitState(founders[0], "waiting")
 }
+
+func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	last, wiped := r.nodes[3], r.nodes[4]
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.wipe(wiped)
+	r.start(r.nodes[:5]...)
+	r.world.Run(time.Minute)
+	if copies := wiped.host.Copies(); len(copies) != 0 {
+		t.Fatalf("a lone copy was given the companions %v", copies)
+	}
+	for _, n := range r.running() {
+		n.host.VouchDisks()
+	}
+	r.await(10*time.Second, "the last copies go on", func() error {
+		unled := slices.ContainsFunc(last.host.Copies(), func(c replica.CopyReport) bool { return c.Status.Leader == "" })
+		return unless(len(last.host.Copies()) > 0 && !unled, "%s has %v", last.name, last.host.Copies())
+	})
+}

@@ -76,7 +76,7 @@ func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
 	for _, node := range nodes {
 		if node == g.host.name || g.answer(node) != nil {
 			present = append(present, node)
-		} else if g.host.Up(node) || !g.vouched && g.host.now >= g.host.vouchedUntil {
+		} else if g.host.Up(node) || !g.vouched && !g.host.Vouched() {
 			enough = false
 		}
 	}

@@ -18,6 +18,10 @@ func (h *Host) VouchDisks() {
 	}
 }
 
+// Vouched reports whether that word still holds. The directory asks too, since a copy that it places
+// on the strength of the word can go on only on the same word.
+func (h *Host) Vouched() bool { return h.now < h.vouchedUntil }
+
 // beginEra goes on without some voters. Should one return after all, its log may hold committed
 // entries that ours contradict, which Raft cannot mend. So copies of different eras exchange no Raft
 // messages, and one that was left behind is erased.

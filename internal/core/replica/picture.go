@@ -51,7 +51,7 @@ func (g *Group) picture() picture {
 // Ordinarily it hears of them from the voters that it knows. But on an operator's word it may go on
 // without those, and would then erase the only copy that has what was committed since.
 func (g *Group) newcomers() (nodes []string) {
-	if !g.vouched && g.host.now >= g.host.vouchedUntil {
+	if !g.vouched && !g.host.Vouched() {
 		return nil
 	}
 	own := g.report()

@@ -32,7 +32,6 @@ func (r *Router) order(j *job) {
 		r.orders.Do(j.Actor, request, reply)
 	case *pb.Request_Vouch:
 		if request.GetVouch().For == "disks" {
-			r.Directory.VouchDisks()
 			r.Directory.Audit(j.Actor, "vouch", "for the disks of "+r.region.Name())
 			reply(done())
 		} else {
