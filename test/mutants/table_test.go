@@ -62,7 +62,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge both early",
-		[]edit{{"mirror/send.go", "case offset <= s.delivered:", "case true:"}},
+		[]edit{{"mirror/delivery.go", "case offset <= s.delivered:", "case true:"}},
 		simulator,
 	},
 	{

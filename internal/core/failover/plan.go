@@ -44,7 +44,7 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 	warn(standing.Waiting, "%s restarted as a whole and is unconfirmed; it must be vouched for first", here)
 	warn(standing.Deposed == survivor, "%s was itself taken over and has not finished rejoining; it may lack much of what %s wrote", here, there)
 	warn(plan.GetNeedsConfirmDown(), "no witness can stop %s; if it is not down, both regions will write the same tenants until they meet", there)
-	warn(silent > 0, "%d shards have no leader; they are not counted, and will take over when they have one", silent)
+	warn(silent > 0, "%d shards have no leader; their tenants are not counted, and they will take over when they have one", silent)
 	return plan
 }
 

@@ -96,7 +96,8 @@ func (l *leadership) watchTakeover() {
 	}
 	following := l.takeover != nil && l.takeover.running()
 	expecting := !rules && !standing.LinkUp && l.m.Now().Sub(l.surveyed) >= cutSurveyEvery
-	if l.surveying || !following && !expecting && (!rules || !standing.LinkUp) {
+	ending := rules && standing.LinkUp
+	if l.surveying || !following && !expecting && !ending {
 		return
 	}
 	l.surveying = true

@@ -36,7 +36,7 @@ func (mr *Mirror) Forward(id uint32, w FarWrite, done func(*pb.Response)) {
 	clock := &asked.clock
 	question := &mirrorpb.FarWrite{
 		Request: w.Request, Actor: w.Actor, Epoch: w.Epoch,
-		Life: clock.life, Expiry: int64(clock.atLeast(w.Deadline.Add(-commitAllowance))),
+		Life: clock.Life, Expiry: int64(clock.AtLeast(w.Deadline.Add(-commitAllowance))),
 	}
 	mr.far.Ask(asked.address, question, w.Deadline, func(answer *mirrorpb.FarAnswer) {
 		switch {

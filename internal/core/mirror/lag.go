@@ -93,7 +93,8 @@ func (t *trail) advance(inbox *ownership.Log) {
 // lag returns the age of the newest mark that the inbox has reached, allowing for a clock that is 1%
 // slow. It asks the inbox each time, since a re-seed takes from it what it had.
 func (t *trail) lag(inbox *ownership.Log, now machine.Instant) time.Duration {
-	if t.advance(inbox); t.reached.at == 0 || !t.reached.in(inbox) {
+	t.advance(inbox)
+	if t.reached.at == 0 || !t.reached.in(inbox) {
 		return pb.UnknownLag
 	}
 	age := now.Sub(t.reached.at)

@@ -1,12 +1,13 @@
 // Package mirror is the link between the regions. For each shard that this node leads it keeps a
 // stream to the shard's twin: the leader of the same shard in the other region.
 //
-// A stream ships the outbox and feeds the inbox, measures lag, carries far writes, and proposes
+// A stream ships the outbox and feeds the inbox, carries far writes, and proposes
 // whatever the twin's account or the region's standing calls for: a takeover, the steps of a rejoin,
 // a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
 // stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
 //
-// Streams whose twins are on one node share that node's envelopes, heartbeats and timers.
+// Streams whose twins are on one node share that node's envelopes, heartbeats and timers. Every copy,
+// whether it leads or not, keeps the marks that its lag is measured by (lag.go).
 package mirror
 
 import (
@@ -68,9 +69,10 @@ type Mirror struct {
 
 // New starts a node's end of the link.
 func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
-	mr := &Mirror{m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control, readers: readers{m: m}}
-	mr.pulsed = m.Now()
-	mr.copies = map[uint32]*marks{}
+	mr := &Mirror{
+		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
+		copies: map[uint32]*marks{}, readers: readers{m: m}, pulsed: m.Now(),
+	}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)

@@ -22,7 +22,7 @@ const (
 type peer struct {
 	mirror  *Mirror
 	address machine.Peer
-	clock   farClock
+	clock   machine.PeerClock
 	streams []*stream // whose twins it leads
 	hellos  []*mirrorpb.Hello
 
@@ -67,7 +67,8 @@ func (p *peer) sendData() {
 		beat := s.beat()
 		beat.Batches = s.ship()
 		envelope.Beats = append(envelope.Beats, beat)
-		if size += beat.SizeVT(); size > envelopeBytes {
+		size += beat.SizeVT()
+		if size > envelopeBytes {
 			p.send(machine.TopicMirror, envelope)
 			envelope, size = &mirrorpb.Envelope{}, 0
 		}
@@ -91,7 +92,8 @@ func (p *peer) pulse() bool {
 				envelope.Beats = append(envelope.Beats, s.beat())
 			}
 		}
-		if p.beaten = now; len(envelope.Beats) > 0 {
+		p.beaten = now
+		if len(envelope.Beats) > 0 {
 			p.send(machine.TopicMirrorBeat, envelope)
 		}
 	}
@@ -101,7 +103,7 @@ func (p *peer) pulse() bool {
 func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
 	m := p.mirror.m
 	now := m.Now()
-	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.atLeast(now)), p.clock.life
+	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.AtLeast(now)), p.clock.Life
 	m.Send(p.address, topic, codec.Encode(e))
 }
 
@@ -112,7 +114,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 		return
 	}
 	p, now := mr.peer(from.Peer), mr.m.Now()
-	p.clock.observe(from.Life, machine.Instant(e.Clock), now)
+	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
 	if e.YourLife == mr.m.Self().Life {

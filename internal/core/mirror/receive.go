@@ -111,7 +111,8 @@ func (s *stream) proposeHeld(lane *admission.Lane) {
 	batch.Drain = s.drain.encode()
 	lane.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
-		if s.proposals--; r.Response != nil {
+		s.proposals--
+		if r.Response != nil {
 			s.dropHeld() // they would be refused too
 		}
 		lane.End(cost)

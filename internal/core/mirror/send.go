@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
-	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -33,7 +32,7 @@ type sender struct {
 	attempt         uint64
 	flights         []flight
 	flying          int
-	reach           int // the window for a backlog
+	backlogWindow   int // bytes
 	progressed      machine.Instant
 
 	// tail is the outbox's newest entries, so that a stream that keeps up never reads the store.
@@ -49,32 +48,11 @@ type flight struct {
 	size int
 }
 
-// waiter is a caller who waits for an entry to be delivered.
-type waiter struct {
-	offset   uint64
-	deadline machine.Instant
-	done     func(delivered bool)
-}
-
 func (s *stream) resetSender() {
 	waiters := s.waiters
 	s.sender = sender{delivered: s.shard.Account().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
 	for _, w := range waiters {
 		w.done(false)
-	}
-}
-
-// AwaitDelivery calls done once the other region durably has an entry, written under the given
-// term, or once it is clear that this node will not learn so by the deadline.
-func (mr *Mirror) AwaitDelivery(id uint32, term ownership.Term, offset uint64, deadline machine.Instant, done func(delivered bool)) {
-	switch s := mr.stream(id); {
-	case s == nil || s.posture.term != uint64(term):
-		done(false)
-	case offset <= s.delivered:
-		by, _ := s.shard.Account().Outbox.StrandedBy(offset)
-		done(by == 0)
-	default:
-		s.waiters = append(s.waiters, waiter{offset, deadline, done})
 	}
 }
 
@@ -85,19 +63,22 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	if was && term == a.Term && open && end < s.delivered && end >= a.Outbox.Trimmed {
 		return // overtaken by a later word; if the twin has really gone back, it reports a gap
 	}
-	if s.agreed = term == a.Term && open && a.Readable() && a.Outbox.Has(incarnation, end) && end >= a.Outbox.Trimmed; !s.agreed {
+	s.agreed = term == a.Term && open && a.Readable() && a.Outbox.Has(incarnation, end) && end >= a.Outbox.Trimmed
+	if !s.agreed {
 		return
 	}
 	if end > s.delivered {
 		s.progressed = s.m.Now()
 	}
 	if !was {
-		if s.reach = fetchBytes; a.Outbox.End-end <= shortBacklog {
-			s.reach = windowBytes
+		s.backlogWindow = fetchBytes
+		if a.Outbox.End-end <= shortBacklog {
+			s.backlogWindow = windowBytes
 		}
 		s.mirror.Met(s.shard.ID)
 	}
-	if s.delivered = end; !was || s.next <= end {
+	s.delivered = end
+	if !was || s.next <= end {
 		s.rewind(end + 1)
 	}
 	for len(s.flights) > 0 && s.flights[0].last <= end {
@@ -111,26 +92,13 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	}
 }
 
-// release answers the waiters that are delivered or overdue.
-func (s *stream) release() {
-	waiters, now := s.waiters, s.m.Now()
-	s.waiters = nil
-	for _, w := range waiters {
-		if w.offset <= s.delivered || now >= w.deadline {
-			w.done(w.offset <= s.delivered)
-		} else {
-			s.waiters = append(s.waiters, w)
-		}
-	}
-}
-
 // hearAppetite comes before hearInbox. A twin that holds batches has lost none, and one that has run
 // out of them could take more.
 func (s *stream) hearAppetite(b *mirrorpb.Beat) {
 	if b.Holding {
 		s.progressed = s.m.Now()
-	} else if b.InboxEnd > s.delivered && s.flying >= s.reach {
-		s.reach = min(2*s.reach, windowBytes)
+	} else if b.InboxEnd > s.delivered && s.flying >= s.backlogWindow {
+		s.backlogWindow = min(2*s.backlogWindow, windowBytes)
 	}
 }
 
@@ -216,7 +184,7 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 
 // fetch reads more of a backlog from the store.
 func (s *stream) fetch() {
-	if s.fetching || s.flying >= s.reach {
+	if s.fetching || s.flying >= s.backlogWindow {
 		return
 	}
 	s.fetching = true
@@ -232,7 +200,8 @@ func (s *stream) fetch() {
 				s.fetched = append(s.fetched, s.launch(batch.Entries[s.next-first:], batch.StrandedBy))
 			}
 		}
-		if s.peer.data.Kick(); s.behindTail() {
+		s.peer.data.Kick()
+		if s.behindTail() {
 			s.fetch()
 		}
 	})

@@ -7,13 +7,9 @@ import (
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
 )
-
-const helloPeriod = 200 * time.Millisecond
 
 // stream is one shard's end of the link, for as long as one leadership lasts.
 type stream struct {
@@ -38,7 +34,8 @@ type stream struct {
 	// introduced says that a hello has gone by the lane that data takes. A twin ignores a stranger's data.
 	introduced bool
 	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
-	agreed  bool
+	agreed bool
+	// meeting says that a proposal to act on its account is out.
 	meeting bool
 
 	sender
@@ -60,8 +57,10 @@ func postureOf(a *ownership.Account) posture {
 
 func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
-	s := &stream{mirror: mr, m: mr.m, shard: sh, raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account())}
-	s.marks = mr.copies[sh.ID]
+	s := &stream{
+		mirror: mr, m: mr.m, shard: sh, marks: mr.copies[sh.ID],
+		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account()),
+	}
 	s.ticked, s.drain = now, drainOf(sh.State().Drain)
 	s.resetSender()
 	s.m.Soon(s.confirmLead)
@@ -71,6 +70,11 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 func (s *stream) end() {
 	s.ended = true
 	s.attach(nil)
+	s.drop()
+}
+
+// drop gives up whatever is on its way, in either direction.
+func (s *stream) drop() {
 	s.dropHeld()
 	s.resetSender()
 	s.closeSnapshot()
@@ -80,7 +84,8 @@ func (s *stream) attach(p *peer) {
 	if s.peer != nil {
 		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
 	}
-	if s.peer, s.introduced = p, false; p != nil {
+	s.peer, s.introduced = p, false
+	if p != nil {
 		p.streams = append(p.streams, s)
 	}
 }
@@ -105,9 +110,7 @@ func (s *stream) applied(appended [][]byte) {
 	if now := postureOf(a); now != s.posture {
 		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
 		s.posture, s.agreed = now, false
-		s.dropHeld()
-		s.resetSender()
-		s.closeSnapshot()
+		s.drop()
 		s.greet()
 	} else {
 		s.keep(appended)
@@ -128,60 +131,6 @@ func (s *stream) pulse(standing lease.Standing) {
 	s.resend()
 	s.tend(standing)
 	s.reseed()
-}
-
-// greet sends the shard's account to its twin or, if that is quiet, to every copy that might now lead.
-func (s *stream) greet() {
-	s.greeted = s.m.Now()
-	hello := s.hello(false)
-	if s.heardWithin(searchAfter) {
-		s.peer.greet(hello)
-		return
-	}
-	far := s.mirror.geography.Far()
-	for _, member := range copiesOf(far, replica.GroupID(s.shard.ID)) {
-		s.mirror.peer(far.Members[member].Peer).greet(hello)
-	}
-}
-
-func (s *stream) hello(isReply bool) *mirrorpb.Hello {
-	return &mirrorpb.Hello{
-		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
-		Delivered: s.marks.delivered.reached.encode(),
-	}
-}
-
-func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
-	// A lower Raft term is a replaced leader's, unless it is the twin itself, back from lost disks.
-	if h.RaftTerm < s.twinRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
-		return
-	}
-	twin, a := h.Account, s.shard.Account()
-	if from != s.peer || h.RaftTerm != s.twinRaftTerm {
-		// Far writes that a dead twin has yet to answer are better retried with its successor.
-		if old := s.peer; old != nil && old != from && old.silent() {
-			s.m.Soon(func() { s.mirror.far.GiveUp(old.address) })
-		}
-		s.attach(from)
-		s.agreed = false
-	}
-	news := twin.Incarnation != s.twinIncarnation
-	s.heard, s.twinRaftTerm, s.twinIncarnation, s.twinEnd = s.m.Now(), h.RaftTerm, twin.Incarnation, twin.Outbox.End
-	if !h.IsReply || news {
-		from.greet(s.hello(true))
-	}
-	s.marks.receive(sent.decode(h.Delivered))
-	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
-		s.meeting = true
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},
-			func(shard.Result) { s.meeting = false })
-	}
-	met := s.agreed
-	s.hearInbox(twin.Term, twin.Readable(), twin.Inbox.Head().Incarnation, twin.Inbox.End)
-	if !met && s.agreed && h.Expected <= a.Outbox.End+1 {
-		// It is still committing what the last leader sent. Should that fail, it reports a gap.
-		s.next = max(s.next, h.Expected)
-	}
 }
 
 func (s *stream) beat() *mirrorpb.Beat {

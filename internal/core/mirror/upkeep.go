@@ -83,7 +83,8 @@ func (s *stream) propose(c *shardpb.Command) {
 func (s *stream) undo() {
 	s.tending = true
 	s.proposeSpare(shard.UndoStepEntries, shard.UndoStep(s.mirror.config.UndoStepEntries), func(r shard.Result) {
-		if s.tending = false; r.Response == nil {
+		s.tending = false
+		if r.Response == nil {
 			s.tend(s.mirror.lease.Standing())
 		}
 	})
@@ -100,7 +101,8 @@ func (s *stream) tick(standing lease.Standing) {
 	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
 		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.copies), 1))
 	}
-	if s.grown = 0; s.shard.Retains() {
+	s.grown = 0
+	if s.shard.Retains() {
 		s.propose(s.shard.Tick(tick, len(s.mirror.copies)))
 	}
 }

@@ -27,7 +27,7 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 
 // Admit checks again, since the lease may have lapsed meanwhile.
 func (c *candidate) Admit(pass admission.Pass) {
-	if c.job.Question != nil && c.router.mayPropose(c.job, c.shard) {
+	if !c.job.answered() && c.router.mayPropose(c.job, c.shard) {
 		c.router.propose(c.job, c.shard, pass.End)
 	} else {
 		pass.End(false)
@@ -52,7 +52,7 @@ func (r *Router) admitMove(j *job, s *shard.Shard) {
 		r.propose(j, s, func(bool) {})
 	default:
 		lane.Await(func() {
-			if j.Question != nil && r.mayMove(j, s) {
+			if !j.answered() && r.mayMove(j, s) {
 				lane.Begin(cost)
 				r.propose(j, s, func(bool) { lane.End(cost) })
 			}

@@ -15,19 +15,6 @@ import (
 // transit is the longest that a change may be on its way. It leaves a far write time to cross the link.
 const transit = limits.FarWriteWait / 2
 
-// nearClock is the last reading of another node's clock, and when it arrived.
-type nearClock struct {
-	life        uint64
-	reading, at machine.Instant
-}
-
-// atLeast returns the least that the other clock can read at an instant of this one. They may drift
-// apart by two percent.
-func (c nearClock) atLeast(t machine.Instant) (life uint64, reading int64) {
-	elapsed := t.Sub(c.at)
-	return c.life, int64(c.reading.Add(elapsed - elapsed/50))
-}
-
 // askInTime asks for a change. If the receiver finds it late, that is most often because this node
 // had no recent reading of its clock. The refusal brings one, so it is asked once more.
 func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
@@ -41,11 +28,16 @@ func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machi
 }
 
 func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
+	clock := r.clocks[to]
+	if clock == nil {
+		clock = &machine.PeerClock{}
+		r.clocks[to] = clock
+	}
 	q.PatienceMs = uint32(deadline.Sub(r.m.Now()).Milliseconds())
-	q.Life, q.Expiry = r.clocks[to].atLeast(deadline)
+	q.Life, q.Expiry = clock.Life, int64(clock.AtLeast(deadline))
 	r.line.Ask(to, q, deadline, func(a *routerpb.Answer) {
 		if a.GetLife() != 0 {
-			r.clocks[to] = nearClock{life: a.Life, reading: machine.Instant(a.Clock), at: r.m.Now()}
+			clock.Observe(a.Life, machine.Instant(a.Clock), r.m.Now())
 		}
 		done(a)
 	})
@@ -81,12 +73,4 @@ func (j *job) farDeadline() machine.Instant {
 		return min(j.deadline, askedAt(j.Question).Add(limits.FarWriteWait))
 	}
 	return min(j.deadline, j.began.Add(limits.FarWriteWait))
-}
-
-// giveUp ends a job whose leader fell silent and which may not be repeated, once it can no longer
-// start there. An operator's word is weighed for some seconds before it is recorded, so it gets all its time.
-func (r *Router) giveUp(j *job) {
-	if j.out = true; j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
-		r.deadlines.At(r.m.Now().Add(transit), func() { r.expire(j) })
-	}
 }

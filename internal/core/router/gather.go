@@ -35,7 +35,8 @@ func (r *Router) gather(request *pb.Request, reply func(*pb.Response), done func
 		order = order[1:]
 		r.askShard(id, request, func(response *pb.Response) {
 			responses[id] = response
-			switch left--; {
+			left--
+			switch {
 			case failed:
 			case response.GetError() != nil:
 				failed = true

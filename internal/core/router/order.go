@@ -3,7 +3,6 @@ package router
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -54,6 +53,16 @@ func done() *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb
 // once the directory can record again, and in each node's log regardless.
 func (r *Router) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
 	r.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_VouchDisks{VouchDisks: &routerpb.VouchDisks{}}}, true, func([]*routerpb.Answer) {
-		r.askGroup(uint32(replica.DirectoryGroup), actor, request, func(*pb.Response) { reply(done()) })
+		r.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(done()) })
 	})
+}
+
+func (r *Router) hearVouch(q *routerpb.Question, answer func(*routerpb.Answer)) {
+	if r.refuseIfLate(q, answer) {
+		return
+	}
+	r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
+	r.host.VouchDisks()
+	r.Mirror.VouchDisks()
+	answer(&routerpb.Answer{})
 }

@@ -21,7 +21,7 @@ func (r *Router) later(j *job, why *pb.Error) {
 }
 
 func (r *Router) pause(j *job) {
-	if j.Question == nil {
+	if j.answered() {
 		return
 	}
 	group := j.Group

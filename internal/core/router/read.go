@@ -18,7 +18,7 @@ func (r *Router) read(j *job) {
 	case j.source == nearNode && (j.Latest || s.AppliedIndex() < j.Floor):
 		s.Barrier(func(err error) {
 			switch {
-			case j.Question == nil:
+			case j.answered():
 			case err != nil:
 				r.decline(j, errNotHere(j))
 			default:
@@ -52,7 +52,7 @@ func (r *Router) readAll(s *shard.Shard, jobs []*job) {
 		}
 	}, func() {
 		for i, j := range jobs {
-			if j.Question != nil {
+			if !j.answered() {
 				r.consider(j, s, readings[i].response, readings[i].answer)
 			}
 		}
@@ -63,7 +63,8 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
 	case answer == shard.Early:
-		if r.await(j, s, response); j.Question != nil {
+		r.await(j, s, response)
+		if !j.answered() {
 			r.inquire(j, s)
 		}
 	case answer == shard.Provisional && r.unconfirmed():
@@ -107,7 +108,7 @@ func (r *Router) await(j *job, s *shard.Shard, response *pb.Response) {
 	awaited := shard.AwaitedBy(j.GetRequest())
 	r.early[s.ID] = append(r.early[s.ID], parked{j, awaited})
 	r.deadlines.At(until, func() {
-		if j.Question != nil {
+		if !j.answered() {
 			r.early[s.ID] = slices.DeleteFunc(r.early[s.ID], func(p parked) bool { return p.job == j })
 			r.expire(j)
 		}
@@ -124,11 +125,11 @@ func (r *Router) wake(s *shard.Shard) {
 	}
 	var ready []*job
 	r.early[s.ID] = slices.DeleteFunc(waiting, func(p parked) bool {
-		if p.Question != nil && !s.Awaits(p.awaited) {
+		if !p.answered() && !s.Awaits(p.awaited) {
 			ready = append(ready, p.job)
 			return true
 		}
-		return p.Question == nil
+		return p.answered()
 	})
 	if len(ready) > 0 {
 		r.readAll(s, ready)

@@ -9,7 +9,6 @@
 package router
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/admission"
@@ -21,7 +20,6 @@ import (
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -55,7 +53,7 @@ type Router struct {
 	early     map[uint32][]parked           // reads that wait for an entry, by shard
 	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
-	clocks    map[machine.Peer]nearClock
+	clocks    map[machine.Peer]*machine.PeerClock
 	deadlines *machine.Deadlines
 	surveying surveying
 	farView   farView
@@ -69,7 +67,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
 		early: map[uint32][]parked{}, deadlines: machine.NewDeadlines(m),
 	}
-	r.clocks, r.pauses = map[machine.Peer]nearClock{}, map[uint32]*pause{}
+	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
 	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
@@ -118,99 +116,6 @@ func (r *Router) Copies(visit func(*shard.Shard) bool) {
 	for i := range r.shards {
 		if s := r.shards[i].Load(); s != nil && !visit(s) {
 			return
-		}
-	}
-}
-
-// Submit answers requests that are valid and authorized, each once and within its time limit. Reads
-// that a local copy can serve are answered before it returns, and never touch the loop. Safe from
-// any goroutine; reply must not block, and must clone a response that it keeps.
-func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
-	var reads, rest []*pb.Request
-	for _, request := range requests {
-		if request.GetGet() != nil || request.GetList() != nil {
-			reads = append(reads, request)
-		} else {
-			rest = append(rest, request)
-		}
-	}
-	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
-	if len(reads) == 0 {
-		return
-	}
-	rest = nil
-	unconfirmed, reader := r.unconfirmed(), readers.Get().(*shard.Reader)
-	defer readers.Put(reader)
-	for _, request := range reads {
-		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
-			if response, answer := reader.Read(s, request); answer == shard.Final {
-				response.Id, response.Unconfirmed = request.Id, unconfirmed
-				reply(response)
-				continue
-			}
-		}
-		rest = append(rest, request)
-	}
-	r.post(actor, rest, reply)
-}
-
-var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
-
-func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
-	if len(requests) == 0 {
-		return
-	}
-	posted := r.m.Now()
-	r.m.Post(func() {
-		// A request's time runs from here, so what waited for a frozen loop would look new.
-		late := r.m.Now().Sub(posted) >= limits.WriteWait
-		for _, request := range requests {
-			id := request.Id
-			answer := func(response *pb.Response) {
-				response.Id = id
-				reply(response)
-			}
-			if late && request.Writes() {
-				answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %s stood still for longer than a write may wait; try again", r.m.Self().Name).Response())
-			} else {
-				r.Do(actor, request, answer)
-			}
-		}
-	})
-}
-
-// Do answers one request.
-func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
-	if request.Far {
-		r.askFar(request, reply)
-		return
-	}
-	switch body := request.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
-		if tenant, ok := tenantOf(request); ok {
-			r.askGroup(r.shardOf(tenant), actor, request, reply)
-		} else {
-			reply(shard.NoSuchItem().Response())
-		}
-	case *pb.Request_ReadLog:
-		r.askShard(body.ReadLog.Shard, request, reply)
-	case *pb.Request_Routes:
-		reply(r.routes())
-	case *pb.Request_Status:
-		r.status(body.Status, reply)
-	case *pb.Request_ListTenants:
-		r.listTenants(body.ListTenants, reply)
-	case *pb.Request_ListStranded:
-		r.listStranded(body.ListStranded, reply)
-	case *pb.Request_ListTakeovers:
-		r.listTakeovers(request, reply)
-	case *pb.Request_Digest:
-		r.digest(request, reply)
-	default:
-		if request.GetVouch().GetFor() == "disks" {
-			r.vouchDisks(actor, request, reply)
-		} else {
-			r.askGroup(uint32(replica.DirectoryGroup), actor, request, reply)
 		}
 	}
 }

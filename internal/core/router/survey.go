@@ -50,7 +50,8 @@ func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*router
 	for i, peer := range peers {
 		ask(peer, q, r.m.Now().Add(surveyWait), func(a *routerpb.Answer) {
 			answers[i] = a
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				done(answers)
 			}
 		})
@@ -120,7 +121,8 @@ func (r *Router) surveyHere(done func(*survey)) {
 
 func (r *Router) runSurvey() {
 	callers := r.surveying.next
-	if r.surveying = (surveying{running: len(callers) > 0}); !r.surveying.running {
+	r.surveying = surveying{running: len(callers) > 0}
+	if !r.surveying.running {
 		return
 	}
 	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {

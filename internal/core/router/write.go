@@ -79,7 +79,8 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	default:
 		j.out = true
 		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
-			if j.out = false; response == nil {
+			j.out = false
+			if response == nil {
 				r.later(j, r.errOwnerUnreachable())
 			} else {
 				r.respond(j, response)
@@ -169,7 +170,7 @@ func command(j *job, otherDeposed bool) *shardpb.Command {
 }
 
 func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
-	if j.Question == nil {
+	if j.answered() {
 		return
 	}
 	switch e := result.Response.GetError(); {

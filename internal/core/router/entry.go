@@ -1,0 +1,144 @@
+package router
+
+import (
+	"sync"
+
+	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file has the ways in: from a client, from another node, and from the other region.
+
+// Submit answers requests that are valid and authorized, each once and within its time limit. Reads
+// that a local copy can serve are answered before it returns, and never touch the loop. Safe from
+// any goroutine; reply must not block, and must clone a response that it keeps.
+func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	var reads, rest []*pb.Request
+	for _, request := range requests {
+		if request.GetGet() != nil || request.GetList() != nil {
+			reads = append(reads, request)
+		} else {
+			rest = append(rest, request)
+		}
+	}
+	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
+	if len(reads) == 0 {
+		return
+	}
+	rest = nil
+	unconfirmed, reader := r.unconfirmed(), readers.Get().(*shard.Reader)
+	defer readers.Put(reader)
+	for _, request := range reads {
+		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
+			if response, answer := reader.Read(s, request); answer == shard.Final {
+				response.Id, response.Unconfirmed = request.Id, unconfirmed
+				reply(response)
+				continue
+			}
+		}
+		rest = append(rest, request)
+	}
+	r.post(actor, rest, reply)
+}
+
+var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
+
+func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	if len(requests) == 0 {
+		return
+	}
+	posted := r.m.Now()
+	r.m.Post(func() {
+		// A request's time runs from here, so what waited for a frozen loop would look new.
+		late := r.m.Now().Sub(posted) >= limits.WriteWait
+		for _, request := range requests {
+			id := request.Id
+			answer := func(response *pb.Response) {
+				response.Id = id
+				reply(response)
+			}
+			if late && request.Writes() {
+				answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %s stood still for longer than a write may wait; try again", r.m.Self().Name).Response())
+			} else {
+				r.Do(actor, request, answer)
+			}
+		}
+	})
+}
+
+// Do answers one request.
+func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.Far {
+		r.askFar(request, reply)
+		return
+	}
+	switch body := request.Body.(type) {
+	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
+		if tenant, ok := tenantOf(request); ok {
+			r.askGroup(r.shardOf(tenant), actor, request, reply)
+		} else {
+			reply(shard.NoSuchItem().Response())
+		}
+	case *pb.Request_ReadLog:
+		r.askShard(body.ReadLog.Shard, request, reply)
+	case *pb.Request_Routes:
+		reply(r.routes())
+	case *pb.Request_Status:
+		r.status(body.Status, reply)
+	case *pb.Request_ListTenants:
+		r.listTenants(body.ListTenants, reply)
+	case *pb.Request_ListStranded:
+		r.listStranded(body.ListStranded, reply)
+	case *pb.Request_ListTakeovers:
+		r.listTakeovers(request, reply)
+	case *pb.Request_Digest:
+		r.digest(request, reply)
+	default:
+		if request.GetVouch().GetFor() == "disks" {
+			r.vouchDisks(actor, request, reply)
+		} else {
+			r.askGroup(directoryGroup, actor, request, reply)
+		}
+	}
+}
+
+// serveNear answers another node of the region.
+func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	switch {
+	case q.GetSurvey().GetRegion():
+		r.surveyFor(answer)
+	case q.GetSurvey() != nil:
+		answer(r.report())
+	case q.GetVouchDisks() != nil:
+		r.hearVouch(q, answer)
+	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):
+		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+			r.start(j, patienceOf(q))
+		} else if !r.refuseIfLate(q, answer) {
+			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
+		}
+	}
+}
+
+// serveFar answers a write that the other region has forwarded.
+func (r *Router) serveFar(w mirror.FarWrite, answer func(*pb.Response)) {
+	tenant, ok := tenantOf(w.Request)
+	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil {
+		answer(pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response())
+		return
+	}
+	r.start(&job{
+		Question: &routerpb.Question{Actor: w.Actor, Group: r.shardOf(tenant), Body: &routerpb.Question_Request{Request: w.Request}},
+		source:   farRegion, farEpoch: w.Epoch,
+		reply: func(a *routerpb.Answer) {
+			if a.Declined {
+				a.Response = nil
+			}
+			answer(a.Response)
+		},
+	}, w.Deadline.Sub(r.m.Now()))
+}

@@ -1,0 +1,114 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// pass hands a job that this node cannot serve to one that may: the leader if this node knows it,
+// and otherwise each of the group's copies in turn.
+func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
+	if j.source != client {
+		r.decline(j, why)
+		return
+	}
+	if j.fallback == nil {
+		j.fallback = why
+	}
+	to, ok := r.nextHop(j, local)
+	j.hops++
+	if !ok {
+		r.pause(j)
+		return
+	}
+	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
+	deadline := j.hopDeadline(now)
+	if j.out = j.changes(); j.out {
+		r.askInTime(to, j.Question, deadline, passed)
+	} else {
+		j.PatienceMs = uint32(deadline.Sub(now).Milliseconds())
+		r.line.Ask(to, j.Question, deadline, passed)
+	}
+}
+
+// hopDeadline returns when to give up on one node, leaving time to try another if that is safe.
+func (j *job) hopDeadline(now machine.Instant) machine.Instant {
+	switch request := j.GetRequest(); {
+	case request == nil || request.GetDigest() != nil || !j.repeatable():
+		return j.deadline
+	case request.Writes():
+		return min(j.deadline, now.Add(limits.FarWriteWait+hopPatience/4))
+	default:
+		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopPatience))
+	}
+}
+
+func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
+	if j.answered() {
+		return
+	}
+	if a.GetResponse() == nil && !a.GetDeclined() && j.GetMove() == nil {
+		a = nil // an answer that says nothing is as good as none
+	}
+	if a.GetFloor() != 0 && !j.changes() {
+		r.floors[j.Group] = a.Floor // even a lower one: a group that forms anew counts from the start
+	}
+	j.uncertain = j.uncertain || j.out && a == nil
+	j.out = false
+	switch {
+	case a == nil && !j.repeatable():
+		r.giveUp(j)
+	case a == nil:
+		r.advance(j)
+	case a.Declined:
+		j.fallback = a.Response
+		r.declined(j, to)
+	default:
+		r.finish(j, a)
+	}
+}
+
+// declined finds a job another node. A copy here says who leads now, or will be the first to hear.
+func (r *Router) declined(j *job, by machine.Peer) {
+	if j.isOrder() || !j.changes() || r.shards[j.Group].Load() == nil {
+		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.advance(j) })
+	} else if leader, known := r.Directory.Resolve(r.leaders[j.Group]); known && leader != by {
+		r.advance(j)
+	} else {
+		r.pause(j)
+	}
+}
+
+func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
+	if j.isOrder() {
+		return r.Directory.Leader()
+	}
+	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {
+		return r.Directory.Resolve(local.Status().Leader)
+	}
+	atlas := r.Directory.Near()
+	if atlas == nil || local != nil && local.Status().Ready && j.changes() {
+		return machine.Peer{}, false // an election is under way, and this node will hear of its end first
+	}
+	copies := atlas.Shards[j.Group]
+	for i := range copies {
+		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && m.Name != r.m.Self().Name {
+			return m.Peer, true
+		}
+	}
+	return machine.Peer{}, false
+}
+
+// giveUp ends a job whose leader fell silent and which may not be repeated, once it can no longer
+// start there. An operator's word is weighed for some seconds before it is recorded, so it gets all its time.
+func (r *Router) giveUp(j *job) {
+	j.out = true
+	if j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
+		r.deadlines.At(r.m.Now().Add(transit), func() { r.expire(j) })
+	}
+}
