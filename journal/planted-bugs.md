@@ -1,6 +1,6 @@
 # Planted bugs
 
-A test that passes says little until it has been seen to fail. So we planted 35 bugs, one at a time.
+A test that passes says little until it has been seen to fail. So we planted bugs, one at a time.
 
 A build tag or a switch for each would have put the bugs in the source, one flag away from a customer. Instead each is
 an exact replacement of text in [a table](../test/mutants/table_test.go), handed to the compiler as an overlay. The price
@@ -43,6 +43,8 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
 | P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
 | P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
+| P4 | report no lag when none is known | core: `TestARegionThatRestartsInACutDoesNotKnowItsLag` |  |
+| P4 | take a replaced leader's heartbeat for news | core: `TestALeaderThatWakesFromAPauseBringsNoNews` |  |
 | P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
 | P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |

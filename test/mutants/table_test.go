@@ -214,6 +214,16 @@ var mutants = []mutant{
 		[]edit{{"mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
 		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
 	},
+	{
+		"report no lag when none is known",
+		[]edit{{"mirror/lag.go", "return pb.UnknownLag", "return 0 * pb.UnknownLag"}},
+		catcher{"internal/core", "TestARegionThatRestartsInACutDoesNotKnowItsLag"},
+	},
+	{
+		"take a replaced leader's heartbeat for news",
+		[]edit{{"mirror/stream.go", "if !b.MayBeReplaced {", "if true {"}},
+		catcher{"internal/core", "TestALeaderThatWakesFromAPauseBringsNoNews"},
+	},
 
 	// P6 Faults cost time
 	{
