@@ -8,7 +8,7 @@ http: 10.0.1.10:7100
 grpc: 10.0.1.10:7101
 # bind: 0.0.0.0      # where to listen, if those addresses are not the machine's own
 data: /var/lib/homeport
-# memory: 4GiB       # by default half of the machine's, up to 8GiB
+# memory: 4GiB       # at least 256MiB; by default half of the machine's, up to 8GiB
 
 # This region: the same on all its nodes. The founders are the nodes that it was created with.
 region: east

@@ -10,6 +10,12 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | | The bug | Caught by | |
 |---|---|---|---|
 | P1 | answer before the fsync | core: `TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer` | new |
+| P1 | never sync the log | The same | later |
+| P1 | leave a real log in the drive's cache | faults: `TestAnAcknowledgedWriteIsInNoCache` | later; [see below](#a-real-disk) |
+| P1 | leave a real log in the kernel's cache | The same | later |
+| P1 | go on before a real write has ended | direct: `TestWhatWasAppendedReadsBack` |  |
+| P1 | tell the loop of a real sync before it is done | process: `TestDoneWaitsForWork` | later |
+| P1 | take a full disk for a damaged one | replica: `TestAFullDiskLosesNothing` | later |
 | P1 | carry on after a failed fsync | replica: `TestAFailedSyncStopsTheNode` |  |
 | P1 | cut the Raft log back without a checkpoint | replica: `TestAQuietGroupIsSavedBeforeItsLogIsCutBack` |  |
 | P1 | take over from old disks on the witness's word | core: `TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion` | later |
@@ -66,6 +72,14 @@ longer noticed a few commits later. The eleven tests marked new were written for
 
 A catch by random faults is luck, and luck moves with the code. `TestRandomFaults` caught the stale vote until
 `658fdb1`, after which no test of `replica` did. That one too now has a test written for it.
+
+## A real disk
+
+The simulator shows that the core asks for a sync and waits for it. Nothing showed that a real process then makes one: SIGKILL leaves the kernel's cache
+alone, and our virtual machines' power loss keeps whatever was written with `O_DIRECT`, synced or not. A device that drops unflushed writes would need root.
+So a test asks the kernel instead, after each acknowledgement: no page of a log may be dirty (`cachestat`), and whatever writes past the cache must have `O_DSYNC`.
+That takes the kernel's word that such a write is flushed, and the drive's. The first of those two mutants survives where there is no direct I/O, and the second
+on a file system in memory, since neither is a bug there.
 
 ## Fuzzing
 
