@@ -104,6 +104,11 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
+		"end an undo after its first step",
+		[]edit{{"shard/rejoin.go", "stranding == nil {", "true {"}},
+		simulator,
+	},
+	{
 		"keep the key of an undone write",
 		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, receiptKey(e))", ""}},
 		simulator,
