@@ -45,6 +45,10 @@ that has more of its log takes the shard back. Any other waits for its twin or a
 to; that time now ends at the shard's takeover instead, a moment later, or five seconds later after an order. `TestTheSurvivorRestartsAsAWhole` restarted
 West inside that time and demanded that it go on. It is now two tests, one for each side of the takeover.
 
+Seed 3442 later stopped catching this, as its timing drifted. So we searched plans, without running them, for one like its own: an ordered failover, a copy of the
+ruler's disks just after, and those disks put back while the other region is away. About one seed in 3,700 has that. With the mend taken out, 8 of the first 1,000 failed
+in this way, and did so both before and after a change that moved every run's timing. Four of them are kept beside it.
+
 ## The same term twice
 
 The mend for seed 206 made a ruler yield only to a twin of a lower term. Reading it again showed the case that it left: with two sites, a wiped region
@@ -141,6 +145,15 @@ We guessed that too few faults struck a write in flight, and put a burst of requ
 The cause was the simulator's: a machine that resumed ran its overdue timers first, so the write's own time limit always
 refused it. Now messages may come first, and 1 seed of 300 catches it. At these rates, the 20 seeds of `make test` are a
 smoke test; run thousands before trusting a change to the protocol.
+
+## What no seed reached
+
+A step of an undo takes 2,048 entries, and a run strands some dozens. So no rejoin had ever taken two steps. Half the seeds now have steps of 1, 3 or 10, at
+the usual step's pace. We ran 1,000 seeds with steps of 1 or 3, chosen for having both takeovers and faults of machines. In them a leader lost
+its place in the middle of an undo 44 times, and a copy was loaded in that state 281 times. None failed.
+
+Likewise `full_disk` only made a disk report that it was nearly full. Runs that have it now also have writes that find no room, and nodes that stop and are restarted. Those found
+nothing either. Pebble's own files are spared, since its goroutines do not follow the seed; tests on real processes cover them.
 
 ## How far it has run
 

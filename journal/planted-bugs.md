@@ -28,6 +28,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | let an undo depend on when it is stored | shard: `TestCopiesUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |
+| P1 | end an undo after its first step | the simulator, in its first 20 seeds | later |
 | P1 | keep the key of an undone write | the simulator, in its first 20 seeds |  |
 | P1 | re-seed without salvage | core: `TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded` |  |
 | P2 | skip the lease check before the commit | core: `TestARegionWithoutALeaseAppliesNothing` | new |
@@ -78,8 +79,8 @@ A catch by random faults is luck, and luck moves with the code. `TestRandomFault
 The simulator shows that the core asks for a sync and waits for it. Nothing showed that a real process then makes one: SIGKILL leaves the kernel's cache
 alone, and our virtual machines' power loss keeps whatever was written with `O_DIRECT`, synced or not. A device that drops unflushed writes would need root.
 So a test asks the kernel instead, after each acknowledgement: no page of a log may be dirty (`cachestat`), and whatever writes past the cache must have `O_DSYNC`.
-That takes the kernel's word that such a write is flushed, and the drive's. The first of those two mutants survives where there is no direct I/O, and the second
-on a file system in memory, since neither is a bug there.
+That takes the kernel's word that such a write is flushed, and the drive's. The two mutants that it catches need a real file system with direct I/O: elsewhere
+they are no bugs, and survive.
 
 ## Fuzzing
 
