@@ -24,7 +24,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | trim ahead of the other region | core: `TestLogsAreTrimmedOnlyBehindTheOtherRegion` |  |
 | P1 | trim an entry that an undo refers to | shard: `TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo` |  |
 | P1 | save a checkpoint without the undos that wait | the simulator |  |
-| P1 | send a snapshot without the undos that wait | the simulator |  |
+| P1 | send a snapshot without the undos that wait | replica: `TestASnapshotHasWhatWasKeptInMemory` | later, when the simulator's luck ran out |
 | P1 | let an undo depend on when it is stored | shard: `TestCopiesUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |

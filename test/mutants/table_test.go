@@ -83,7 +83,7 @@ var mutants = []mutant{
 	{
 		"send a snapshot without the undos that wait",
 		[]edit{{"replica/snapshot_send.go", "if g.settle() != nil {", "if false {"}},
-		simulator,
+		catcher{"internal/core/replica", "TestASnapshotHasWhatWasKeptInMemory"},
 	},
 	{
 		"let an undo depend on when it is stored",

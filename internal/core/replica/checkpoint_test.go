@@ -48,3 +48,11 @@ func TestApplyingWaitsForCheckpointsThatFallBehind(t *testing.T) {
 		t.Fatalf("%d bytes are unsaved between turns; at most %d may be", h.store.Unsaved(), most)
 	}
 }
+
+func TestASnapshotHasWhatWasKeptInMemory(t *testing.T) {
+	c := running(t, 4, 1)
+	c.lazy = true
+	c.write(1)
+	c.place(0, "a", "b", "d")
+	c.settle()
+}

@@ -34,6 +34,7 @@ type cluster struct {
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
 	mayForget    bool       // then the history is whatever the last leader holds
+	lazy         bool       // lists write their values only when they are told to settle
 	written      int
 	messages     map[machine.Topic]int
 }
@@ -277,6 +278,7 @@ type list struct {
 	status   Status
 	length   int
 	fresh    []string
+	waiting  []string // for Settle, if the cluster is lazy
 	proposed map[string]bool
 }
 
@@ -305,10 +307,11 @@ func (l *list) read() (values []string, err error) {
 		values = append(values, string(value))
 		return true
 	})
-	return values, err
+	return append(values, l.waiting...), err
 }
 
 func (l *list) Load() error {
+	l.waiting = nil
 	values, err := l.read()
 	l.length, l.fresh = len(values), nil
 	return err
@@ -323,14 +326,22 @@ func (l *list) Apply(b keyspace.Batch, entries []Entry) error {
 		if e.Branch != 0 {
 			value = fmt.Sprintf("branch %x", e.Branch)
 		}
-		key := binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(l.length+len(l.fresh)))
-		b.Set(key, []byte(value))
-		l.fresh = append(l.fresh, value)
+		l.fresh, l.waiting = append(l.fresh, value), append(l.waiting, value)
 	}
-	return nil
+	if l.cluster.lazy {
+		return nil
+	}
+	return l.Settle(b)
 }
 
-func (*list) Settle(keyspace.Batch) error { return nil }
+func (l *list) Settle(b keyspace.Batch) error {
+	first := l.length + len(l.fresh) - len(l.waiting)
+	for i, value := range l.waiting {
+		b.Set(binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(first+i)), []byte(value))
+	}
+	l.waiting = nil
+	return nil
+}
 
 func (l *list) Applied() {
 	c, id := l.cluster, l.group.ID()
