@@ -19,7 +19,7 @@ That alone would have made one full disk worse. The node used to die, and the ot
 refuse all their writes. So a node on its reserve has a [handicap](handing-over.md), and leads only if every other copy has too.
 
 The reserve is no cure, since a follower goes on taking entries: one of 8 MiB lasted 13 s, at 400 calls a second with padded documents. It keeps reads and
-`status` going for a while, and longest when all of a region is full and takes no writes.
+`status` going for a while, and longest when all of a region is full and takes no writes. Three full ext4 disks, with reserves of 9 MiB, were still serving when we made room 24 s later.
 
 The danger that we looked for was a full disk being taken for a damaged store, which is set aside and, on a full disk, deleted. It was not there; a
 [planted bug](planted-bugs.md) now keeps it so. Nor does Pebble spin on a compaction that finds no room: it tried once in the second that we watched.

@@ -58,7 +58,9 @@ func TestANodeGoesOnFromItsReserve(t *testing.T) {
 		return
 	}
 	r := startOnSmallDisks(t)
-	before, victim := r.write(east, eastShop), r.leader(east)
+	const victim = "east-0" // to which leadership returns
+	r.status(east, "is led by "+victim, func(s *pb.StatusResponse) bool { return leaderIn(s) == victim })
+	before := r.write(east, eastShop)
 	r.crash("fill", victim, r.fillUntilStopped(victim))()
 
 	r.ready(victim)
