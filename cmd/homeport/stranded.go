@@ -130,12 +130,18 @@ func describeStranded(w *pb.StrandedWrite) string {
 		w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
 	show := func(document []byte) string { return cmp.Or(oneLine(document), "(no record)") }
 	for _, op := range w.Ops {
+		before := show(op.Before)
+		if w.BeforeUnknown {
+			before = "(unknown)"
+		}
 		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n",
-			op.Key, show(op.Before), show(op.Value), show(op.Current))
+			op.Key, before, show(op.Value), show(op.Current))
 	}
 	switch {
 	case w.State != reconcile.Open:
 		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
+	case w.BeforeUnknown:
+		text.WriteString("\nIt is open, and what it found was lost with a region's disks. Discard it, or replay it with --force.")
 	case reconcile.Conflicts(w):
 		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\n" +
 			"otherwise discard it, or replay it with --force.")

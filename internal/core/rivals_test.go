@@ -119,6 +119,51 @@ func TestARulerWithoutALeaseStrandsNothing(t *testing.T) {
 	}
 }
 
+func TestStrandedIsProvisionalUntilTheDeposedRegionHasRejoined(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.cut()
+	revived := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	stranded := c.must(west, put("bolt", "a", "1", "")).GetCommit().Token
+	c.split()
+	provisional := func(region pb.Region, tenant, token string) bool {
+		return c.expect(pb.Code_CODE_STRANDED, region, get(tenant, "a", token)).GetError().Provisional
+	}
+	equal(c, "the loser's word is provisional", provisional(west, "acme", revived), true)
+	equal(c, "the winner's word is provisional", provisional(east, "bolt", stranded), true)
+	c.reunite()
+	for _, region := range []pb.Region{east, west} {
+		c.must(region, get("acme", "a", revived))
+		equal(c, "the last word is provisional", provisional(region, "bolt", stranded), false)
+	}
+}
+
+// East had forgotten how to undo the write, since West had it. Then West took over from disks that lacked it.
+func TestAnItemSaysWhenWhatItOverwroteIsUnknown(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+	c.converge()
+	old := c.disks(west)
+	c.must(east, put("acme", "a", "2", ""))
+	c.Run(30 * time.Second)
+	c.kill(east)
+	c.restartWith(west, old)
+	c.Run(10 * time.Second)
+	c.must(west, vouch("region"))
+	c.must(west, confirmDown(east))
+	c.awaitOwner("acme", west)
+	c.start(east)
+	c.converge()
+
+	item := c.ledger(east)[0]
+	equal(c, "its before is unknown", item.BeforeUnknown, true)
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, resolve(item.Id, false))
+	c.must(west, forceReplay(item.Id))
+	equal(c, "the record", string(c.must(west, get("acme", "a", "")).GetGet().Value), "2")
+}
+
 func (c *cluster) freeze(region pb.Region) {
 	for _, n := range c.nodes[region] {
 		n.machine.Pause()

@@ -242,8 +242,10 @@ type StrandedWrite struct {
 	// Who resolved it and when, once it is not open.
 	ResolvedBy     string `protobuf:"bytes,11,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
 	ResolvedUnixMs int64  `protobuf:"varint,12,opt,name=resolved_unix_ms,json=resolvedUnixMs,proto3" json:"resolved_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What it overwrote was lost with a region's disks, so no op has a before, and a replay must be forced.
+	BeforeUnknown bool `protobuf:"varint,13,opt,name=before_unknown,json=beforeUnknown,proto3" json:"before_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StrandedWrite) Reset() {
@@ -358,6 +360,13 @@ func (x *StrandedWrite) GetResolvedUnixMs() int64 {
 		return x.ResolvedUnixMs
 	}
 	return 0
+}
+
+func (x *StrandedWrite) GetBeforeUnknown() bool {
+	if x != nil {
+		return x.BeforeUnknown
+	}
+	return false
 }
 
 // StrandedOp holds three documents. An empty one is absent.
@@ -2858,7 +2867,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x82\x03\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xa9\x03\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -2873,7 +2882,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	" \x01(\x03R\rwrittenUnixMs\x12\x1f\n" +
 	"\vresolved_by\x18\v \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
-	"\x10resolved_unix_ms\x18\f \x01(\x03R\x0eresolvedUnixMs\"f\n" +
+	"\x10resolved_unix_ms\x18\f \x01(\x03R\x0eresolvedUnixMs\x12%\n" +
+	"\x0ebefore_unknown\x18\r \x01(\bR\rbeforeUnknown\"f\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

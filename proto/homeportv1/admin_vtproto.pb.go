@@ -97,6 +97,7 @@ func (m *StrandedWrite) CloneVT() *StrandedWrite {
 	r.WrittenUnixMs = m.WrittenUnixMs
 	r.ResolvedBy = m.ResolvedBy
 	r.ResolvedUnixMs = m.ResolvedUnixMs
+	r.BeforeUnknown = m.BeforeUnknown
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*StrandedOp, len(rhs))
 		for k, v := range rhs {
@@ -1109,6 +1110,16 @@ func (m *StrandedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeforeUnknown {
+		i--
+		if m.BeforeUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ResolvedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedUnixMs))
@@ -3477,6 +3488,9 @@ func (m *StrandedWrite) SizeVT() (n int) {
 	if m.ResolvedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolvedUnixMs))
 	}
+	if m.BeforeUnknown {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4986,6 +5000,26 @@ func (m *StrandedWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BeforeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10994,6 +11028,26 @@ func (m *StrandedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BeforeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

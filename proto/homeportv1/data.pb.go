@@ -184,8 +184,11 @@ type Error struct {
 	Owner Region `protobuf:"varint,5,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
 	// With CODE_NOT_FOUND from a get: the prefix of the tenant's order that lacks the record,
 	// as a token and, with `epoch`, as its last sequence number.
-	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
-	Seq           uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
+	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	Seq   uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
+	// With CODE_STRANDED: the deposed region has not yet rejoined. If an operator has it take over in
+	// turn before then, and it wins, the write is in force after all.
+	Provisional   bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *Error) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *Error) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 type Tenant struct {
@@ -1692,7 +1702,7 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xd8\x01\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xfa\x01\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -1700,7 +1710,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
-	"\x03seq\x18\a \x01(\x04R\x03seq\"\xcc\x01\n" +
+	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisional\"\xcc\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +

@@ -173,7 +173,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item) *pb.StrandedWrite
 	described := &pb.StrandedWrite{
 		Id: idSpelling.EncodeToString(name), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
-		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs,
+		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, BeforeUnknown: w.Undo == nil,
 	}
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{

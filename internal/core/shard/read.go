@@ -84,15 +84,21 @@ func (r *reading) await(tenant, token string) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the token's write has not reached this copy in %s; try again, read in %s, or read without the token",
 			r.view.Region.Name(), p.Origin.Name())
 	case ownership.Stranded:
-		if r.view.CutOpen() {
-			r.answer = Provisional
-		}
-		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
+		return r.stranded("a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
 	case ownership.Lost:
 		return LostToken()
 	default:
 		return nil
 	}
+}
+
+// stranded refuses what a takeover cut off. That is final once the deposed region has rejoined.
+func (r *reading) stranded(format string, args ...any) *pb.Error {
+	e := pb.Errorf(pb.Code_CODE_STRANDED, format, args...)
+	if r.view.CutOpen() {
+		e.Provisional, r.answer = true, Provisional
+	}
+	return e
 }
 
 // LostToken is the answer to a token whose write is gone.

@@ -81,10 +81,7 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 	}
 	switch fate {
 	case ownership.Stranded:
-		if r.view.CutOpen() {
-			r.answer = Provisional
-		}
-		return pb.Errorf(pb.Code_CODE_STRANDED, "a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
+		return r.stranded("a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
 			"take them back, and read on from that offset", r.view.Cut)
 	case ownership.Lost:
 		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+

@@ -64,13 +64,16 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	if keyTaken && !r.Request.Force {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "its idempotency key has since been used for a different write; compare them, then discard it or force the replay")
 	}
+	if w.Undo == nil && !r.Request.Force {
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "what this write overwrote was lost with a region's disks; look at its records, then discard it or force the replay")
+	}
 	before, e := c.overwritten(w.Tenant, w.Ops, false)
 	if e != nil {
 		return e
 	}
 	// Documents are compared, not ETags, so that a run of stranded writes to one record replays in order.
 	for i, op := range w.Ops {
-		if !r.Request.Force && (w.Undo == nil || !bytes.Equal(c.unpack(parseRecord(before[i].stored).packed), c.documentBefore(w, i))) {
+		if !r.Request.Force && !bytes.Equal(c.unpack(parseRecord(before[i].stored).packed), c.documentBefore(w, i)) {
 			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
 		}
 	}

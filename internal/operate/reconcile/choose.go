@@ -74,9 +74,9 @@ func unknown(id string) error {
 	return fmt.Errorf("no stranded write has the id %q; `homeport stranded list` shows them", id)
 }
 
-// Conflicts reports whether a record has changed since the write found it.
+// Conflicts reports whether a record may have changed since the write found it.
 func Conflicts(w *pb.StrandedWrite) bool {
-	return slices.ContainsFunc(w.Ops, func(op *pb.StrandedOp) bool { return !bytes.Equal(op.Before, op.Current) })
+	return w.BeforeUnknown || slices.ContainsFunc(w.Ops, func(op *pb.StrandedOp) bool { return !bytes.Equal(op.Before, op.Current) })
 }
 
 // Choice is the ids of some writes, by tenant, in the order that they are to be resolved.

@@ -41,6 +41,8 @@ type problem struct {
 	Outcome string `json:"outcome,omitempty" enum:"not_applied,unknown" doc:"Of a write. not_applied: this attempt never will be. unknown: it may be; retry with the same Idempotency-Key."`
 	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record."`
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
+
+	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover could still put the write back in force."`
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
@@ -49,7 +51,7 @@ func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
 
 func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.Error) {
 	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
-		Epoch: refusal.Epoch, Owner: refusal.Owner.Name()}
+		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Provisional: refusal.Provisional}
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 	case refusal.OutcomeUnknown:

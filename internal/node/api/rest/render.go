@@ -21,7 +21,7 @@ var (
 	hidden  = set("Credential.secret_hash", "Op.if_match", "Op.if_absent")
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
-		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms",
+		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )
 

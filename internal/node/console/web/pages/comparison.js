@@ -38,9 +38,10 @@ function cells([before, stranded, current], draw) {
   return [h('td', draw(before)), h('td', { class: stranded !== before && 'stranded-change' }, draw(stranded)), h('td', { class: since }, draw(current))];
 }
 
-function record(op) {
+function record(op, beforeUnknown) {
   const { first, more, same } = compared(op);
-  const presence = [op.before === null && 'Absent', op.value === null ? 'Deleted' : op.before === null && 'Created', op.current === null && 'Absent'];
+  const absent = op.before === null && !beforeUnknown;
+  const presence = [beforeUnknown ? 'Unknown' : absent && 'Absent', op.value === null ? 'Deleted' : absent && 'Created', op.current === null && 'Absent'];
   const hidden = [more > 0 && `${plural(more, 'more field differs', 'more fields differ')}`, same > 0 && `${plural(same, 'field is', 'fields are')} the same`];
   return h('tbody',
     h('tr.record', h('th', { scope: 'rowgroup' }, op.key), presence.map(word => h('td', word))),
@@ -55,7 +56,7 @@ export function comparison(item) {
   return [
     h('table.comparison',
       h('thead', h('tr', ['Record', 'Before', 'Stranded', 'Current'].map(name => h('th', { scope: 'col' }, name)))),
-      (unfolded.has(item) ? ops : ops.slice(0, fewRecords)).map(record)),
+      (unfolded.has(item) ? ops : ops.slice(0, fewRecords)).map(op => record(op, item.before_unknown))),
     ops.length > fewRecords && unfold(item, `All ${plural(ops.length, 'record')} of this write`),
   ];
 }

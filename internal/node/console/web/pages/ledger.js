@@ -49,9 +49,10 @@ function stranded(item, earlier, learn) {
   const open = item.state === 'open';
   const changed = item.ops.filter(op => op.current !== op.before);
   const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => changed.some(({ key }) => key === op.key)));
-  const contested = changed.length > 0 || item.problem?.code === 'precondition_failed';
+  const contested = changed.length > 0 || item.before_unknown || item.problem?.code === 'precondition_failed';
   let advice = 'Its records are as it found them.';
   if (changed.length) advice = awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'Changed since: a replay would overwrite that.';
+  if (item.before_unknown) advice = 'What it found was lost with a region’s disks.';
   if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
 
   const replay = () => resolve(item, 'replay', {}).then(learn, async problem => {
