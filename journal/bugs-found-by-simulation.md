@@ -90,7 +90,17 @@ The lease guarded only writes. But a takeover is an act of the same authority, a
 | `stranded` is said only once the other region has accepted | Final, but a dead region never accepts, and a client would wait for a write that will not come |
 
 We took the first two. A region without a lease says `not_caught_up`. What remains cannot be mended with two sites: a ruler that says `stranded` under its lease, and
-is then overridden by an operator, has said what was true at the time.
+is then overridden by an operator, has said what was true at the time. The audit then showed it on real processes, 32 times. To make the answer
+final, the winner would have to strand its own writes past the loser's cut too, and all that it built on them: more loss, for a tidier promise. So the answer now says
+`provisional` until the deposed region has rejoined, and both checkers excuse a revived write only if it did.
+
+## An unknown is not an absence
+
+Seed 1548623, on `351d76e`: a ruler's old disks came back and won, and the other region's writes went to the ledger. They had been delivered long before, so what they
+had overwritten was forgotten, and the ledger showed `before: null`. That says that the record did not exist. A replay was already refused unless forced, but an operator
+would have decided on a falsehood. Such an item now says `before_unknown`.
+
+The same run breaks P2, and that stays. The takeover had been lost with all the ruler's disks while the witness restarted, so nothing that was running knew of its epochs.
 
 ## A last copy that nobody would place
 
@@ -129,6 +139,10 @@ Each allowance was then reviewed apart from its making. All were needed, and fou
 The third had hidden another way to rivals, which seed 3883 then showed. A ruler is wiped and re-seeded, and later is given back its
 disks from before. They hold a takeover with the higher term, so they win, and a write that was called `stranded` survives. What was
 written meanwhile goes to the ledger. The simulator now declares that case, and no other, as rivals.
+
+Seeds 7742 and 16228 later showed one more. The checker took it that a repeat, answered after a later epoch had begun, is wrong if its write ends in the ledger.
+But the later epoch may be built on that write, and both be stranded by a third. A first mend excused this whenever rivals had been declared. That missed
+16228, where they came after the repeat. The rule now asks the history itself whether the latest epoch was built on the write.
 
 ## Can it fail?
 

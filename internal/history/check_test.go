@@ -113,6 +113,7 @@ var violations = []struct {
 		s.inBoth(func(e *ending) { e.ledger = append(e.ledger, e.ledger[0]); e.takeover.StrandedWrites++ })
 	}},
 	{ruleLedger, "an item has the wrong before", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Before = nil }) }},
+	{ruleLedger, "an item forgets its before", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown = true }) }},
 	{ruleLedger, "an item has the wrong current", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Current = nil }) }},
 	{ruleLedger, "the takeover miscounts", func(s *story) { s.inBoth(func(e *ending) { e.takeover.StrandedWrites = 0 }) }},
 	{ruleResolution, "an item is discarded unasked", func(s *story) { s.ledgerSays(discarded) }},
@@ -172,6 +173,10 @@ var violations = []struct {
 	{rulePrefix, "a list skips a write", func(s *story) { s.list(pb.West, 2, record("b", "2", "etag-1.2")) }},
 	{rulePrefix, "a list is half undone", func(s *story) { s.list(pb.East, 3, record("a", "1", "etag-1.1"), record("b", "2", "etag-1.2")) }},
 	{ruleToken, "a token is ignored", func(s *story) { s.get(pb.East, "a", "token-2.3", found("1", "etag-1.1")) }},
+	{ruleToken, "a write is called stranded for good, and a rival revives it", func(s *story) {
+		s.get(pb.West, "a", "token-1.1", refused(pb.Code_CODE_STRANDED))
+		s.fault(Rivals, "west")
+	}},
 	{ruleToken, "a stranded token is served", func(s *story) { s.get(pb.West, "a", "token-1.3", found("4", "etag-2.3")) }},
 	{ruleToken, "a good token is called stranded", func(s *story) { s.get(pb.West, "b", "token-1.2", refused(pb.Code_CODE_STRANDED)) }},
 	{ruleToken, "a stranded token is for ever not yet", func(s *story) {

@@ -12,33 +12,32 @@ import (
 // nothing sent after it may be acknowledged under a lower one. What was sent before it may: a
 // client cannot tell a late answer from a slow network.
 func (t *tenant) checkFencing() {
-	began := t.firstAckByEpoch()
+	began := t.firstAcknowledgedByEpoch()
 	epochs := slices.Sorted(maps.Keys(began))
 	fenced := func(w *write, ack *Call, sent time.Duration) {
-		i := slices.IndexFunc(epochs, func(e uint64) bool { return e > w.epoch && began[e].End < sent })
+		i := slices.IndexFunc(epochs, func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent })
 		switch {
 		case i < 0:
 		case t.during(FalseWord, sent, ack.End) != nil:
 			t.Excused++
 		default:
-			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]], ack, w)
+			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]].firstAck(), ack, w)
 		}
 	}
-	// A rival takeover gives a region back the writes that the other's had stranded, until a third strands them again.
-	reclaimed := func(w *write, ack *Call) bool {
-		latest := w.epoch
-		for _, e := range epochs {
-			if began[e].End < ack.Start {
-				latest = max(latest, e)
+	// A write that ends in the ledger was still in force if the latest epoch to have begun was built on it.
+	builtOn := func(w *write, at time.Duration) bool {
+		for _, e := range slices.Backward(epochs) {
+			if latest := began[e]; latest.firstAck().End < at {
+				return latest.seq > w.seq && latest.line.write(w.seq) == w
 			}
 		}
-		return writerOf(latest) == writerOf(w.epoch) && t.during(Rivals, w.sent, ack.Start) != nil
+		return false
 	}
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
 			// A survivor's answer may be repeated under any later epoch. So may that of a write which
 			// survived for a while, because the takeover that stranded it was lost with its disks.
-			if w.fate == survived || t.takerLostDisks(w, ack.Start) || reclaimed(w, ack) {
+			if w.fate == survived || t.takerLostDisks(w, ack.Start) || builtOn(w, ack.Start) {
 				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)
@@ -54,16 +53,16 @@ func (t *tenant) checkFencing() {
 	}
 }
 
-func (t *tenant) firstAckByEpoch() map[uint64]*Call {
-	began := map[uint64]*Call{}
+func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
+	began := map[uint64]*write{}
 	for _, w := range t.writes {
 		// A branch from the very start may be of a creation that was undone, and the tenant created
 		// again need not know of its epoch.
 		if w.line != t.trunk && w.line.fork == 0 || t.doubtful(w.line) {
 			continue
 		}
-		if ack := w.firstAck(); ack != nil && (began[w.epoch] == nil || ack.End < began[w.epoch].End) {
-			began[w.epoch] = ack
+		if ack := w.firstAck(); ack != nil && (began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End) {
+			began[w.epoch] = w
 		}
 	}
 	return began

@@ -25,9 +25,12 @@ func (t *tenant) checkDocuments(w *write) {
 	if w.line.fork > t.trunk.end() && w == w.line.writes[0] && !t.doubtful(w.line) {
 		t.violate(ruleLedger, "the write before a stranded one is in no log and no ledger", w)
 	}
+	if w.item.BeforeUnknown && !t.disksLostSince(0) {
+		t.violate(ruleLedger, "an item does not know what it overwrote, though no disks were lost", w)
+	}
 	for i, op := range w.item.Ops {
 		repeated := slices.ContainsFunc(w.item.Ops[:i], func(earlier *pb.StrandedOp) bool { return earlier.Key == op.Key })
-		if v, sure := w.line.at(op.Key, w.seq-1); sure && !repeated && !t.doubtful(w.line) && !bytes.Equal(v.value, op.Before) {
+		if v, sure := w.line.at(op.Key, w.seq-1); sure && !repeated && !w.item.BeforeUnknown && !t.doubtful(w.line) && !bytes.Equal(v.value, op.Before) {
 			t.violate(ruleLedger, "an item says that "+op.Key+" was "+describeDocument(op.Before)+" before it", w, v)
 		}
 		if v, sure := t.trunk.at(op.Key, t.trunk.end()); sure && !bytes.Equal(v.value, op.Current) {

@@ -140,7 +140,7 @@ func (l *line) write(seq uint64) *write {
 
 // leadsTo reports whether the line ends with the records that a stranded write says it found.
 func (l *line) leadsTo(w *write) bool {
-	return !slices.ContainsFunc(w.item.GetOps(), func(op *pb.StrandedOp) bool {
+	return w.item.GetBeforeUnknown() || !slices.ContainsFunc(w.item.GetOps(), func(op *pb.StrandedOp) bool {
 		v, _ := l.at(op.Key, l.end())
 		return !bytes.Equal(v.value, op.Before)
 	})
