@@ -22,7 +22,11 @@ type convener struct {
 	reminding cooldown
 }
 
-func (c *convener) needed() bool { return !c.placed && !c.agent.informed() && len(c.voters()) == 0 }
+func (c *convener) needed() bool {
+	// A steward may have named this node for the directory, and gone before it was sure enough to place it.
+	abandoned := func() bool { return !c.agent.connected() && slices.Contains(c.seats(), c.name) }
+	return !c.placed && (!c.agent.informed() || abandoned()) && len(c.voters()) == 0
+}
 
 // voters returns those that this node's copy of the directory knows of: none if it is empty or absent.
 func (c *convener) voters() []string {
@@ -41,6 +45,7 @@ func (c *convener) place(nodes []string) {
 
 func (c *convener) tick() {
 	if !c.needed() {
+		clear(c.answered)
 		return
 	}
 	now, seats := c.m.Now(), c.seats()

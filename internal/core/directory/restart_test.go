@@ -259,3 +259,25 @@ func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
 		return unless(len(last.host.Copies()) > 0 && !unled, "%s has %v", last.name, last.host.Copies())
 	})
 }
+
+// The steward greets an empty node while it is still unsure of the placement, and dies before it is sure.
+func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
+	r := settledRegion(t, "...", 2)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.start(r.nodes...)
+	steward := r.leader()
+	wiped := r.nodes[(slices.Index(r.nodes, steward)+1)%3]
+	r.wipe(wiped)
+	r.start(wiped)
+	r.world.RunUntil(time.Second, wiped.agent.informed)
+	if copies := wiped.host.Copies(); !wiped.agent.informed() || len(copies) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	}
+	r.kill(steward)
+	r.world.Run(10 * time.Second)
+	for _, n := range r.running() {
+		n.host.VouchDisks()
+	}
+	r.leader()
+}
