@@ -102,6 +102,15 @@ would have decided on a falsehood. Such an item now says `before_unknown`.
 
 The same run breaks P2, and that stays. The takeover had been lost with all the ruler's disks while the witness restarted, so nothing that was running knew of its epochs.
 
+## A directory that nobody could bring back
+
+Seed 6519, once full disks had been added to the faults: a copy of the directory was erased for being behind a restart. The leader greeted its node, but died before
+it was sure of the placement and could give it a new one. A node makes itself a copy only if no leader has greeted it, so this one never did, and not even a `vouch`
+helped; only restarting it would have. Now it also does so when the leader that greeted it is gone.
+
+The same run showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
+directory silent, and took over again: 20 terms in two and a half minutes. Reinstatement now waits until that directory answers.
+
 ## A last copy that nobody would place
 
 Seed 7716: one of a shard's copies was being sent again, a second's machine was destroyed, and the region restarted. The directory does not trust

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -182,4 +184,22 @@ func TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded(t *testing.T) {
 	equal(c, "the ledger's token", c.ledger(east)[0].Token, token)
 	equal(c, "loss windows", len(c.takeovers(east)[0].LossWindows), 0)
 	c.expect(pb.Code_CODE_STRANDED, east, get("acme", "a", token))
+}
+
+// East's shards rejoin while its directory stays silent. To reinstate it would be to take over again at once, and for ever.
+func TestARegionIsReinstatedOnlyOnceItsDirectoryAnswers(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	var ofDirectory bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		var e leasepb.Envelope
+		ofDirectory = topic == machine.TopicGrant && e.UnmarshalVT(body) == nil && e.GetPing() == nil && e.GetPong() == nil
+	}
+	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && ofDirectory }
+	c.awaitOwner("acme", west)
+	c.Run(30 * time.Second)
+	equal(c, "the deposed region", c.status(west).Deposed, east)
+	equal(c, "takeovers", len(c.takeovers(west)), 1)
+	c.heal()
+	c.converge()
 }

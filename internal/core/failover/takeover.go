@@ -128,13 +128,14 @@ func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 	})
 }
 
-// reinstate ends a takeover once no shard has anything of it left to exchange.
+// reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory
+// is silent stays deposed, or it would be taken over again at once.
 func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
 	unsettled := func(s *pb.ShardStatus) bool {
 		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
 		return s.GetTerm() < standing.Term || lostTie || !s.GetSettled()
 	}
-	if !standing.Ripe || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
+	if !standing.Ripe || !standing.FarDirectoryUp || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
 		return
 	}
 	l.lease.Reinstate(standing.Term)

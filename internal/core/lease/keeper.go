@@ -210,5 +210,6 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Waiting:   k.waiting(),
 		Vouched:   !k.waiting() && k.charter.GetVouched(),
 		WitnessUp: k.witnessUp(now),
+		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < Gap,
 	}
 }

@@ -25,6 +25,8 @@ type Standing struct {
 	Vouched bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
+	// FarDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.
+	FarDirectoryUp bool
 	// Witness is "up", "down" or "none".
 	Witness string
 }

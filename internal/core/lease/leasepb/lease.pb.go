@@ -885,6 +885,7 @@ type Bulletin struct {
 	Waiting       bool                   `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	WitnessUp     bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
+	FarUp         bool                   `protobuf:"varint,5,opt,name=far_up,json=farUp,proto3" json:"far_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +944,13 @@ func (x *Bulletin) GetVouched() bool {
 func (x *Bulletin) GetWitnessUp() bool {
 	if x != nil {
 		return x.WitnessUp
+	}
+	return false
+}
+
+func (x *Bulletin) GetFarUp() bool {
+	if x != nil {
+		return x.FarUp
 	}
 	return false
 }
@@ -1014,13 +1022,14 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
-	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\"q\n" +
+	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\"\x88\x01\n" +
 	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x1d\n" +
 	"\n" +
-	"witness_up\x18\x04 \x01(\bR\twitnessUp*P\n" +
+	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x15\n" +
+	"\x06far_up\x18\x05 \x01(\bR\x05farUp*P\n" +
 	"\n" +
 	"Accusation\x12\x13\n" +
 	"\x0fACCUSATION_NONE\x10\x00\x12\x15\n" +

@@ -290,6 +290,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.Waiting = m.Waiting
 	r.Vouched = m.Vouched
 	r.WitnessUp = m.WitnessUp
+	r.FarUp = m.FarUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1143,6 +1144,16 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FarUp {
+		i--
+		if m.FarUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WitnessUp {
 		i--
 		if m.WitnessUp {
@@ -1539,6 +1550,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WitnessUp {
+		n += 2
+	}
+	if m.FarUp {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3445,6 +3459,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WitnessUp = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FarUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FarUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
