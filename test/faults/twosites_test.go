@@ -58,7 +58,9 @@ func TestEachSideTakesOverFromTheOther(t *testing.T) {
 	r := startWith(t, twoSites, recorder.Load{Seed: 1, Reconcile: true})
 	heal := r.cut()
 	reconciled := r.Fault(history.FalseWord, "")
+	revived := r.write(east, eastShop)
 	r.operate(west, confirmDown(east))
+	r.refusal(west, read(eastShop, "note", revived.Token), pb.Code_CODE_STRANDED) // the checker demands that it was provisional
 	r.operate(east, confirmDown(west))
 	doomed := map[string]*pb.CommitResponse{}
 	for _, shop := range []string{eastShop, westShop} {

@@ -56,12 +56,13 @@ func refusalOf(r *route, status int, body []byte) (*pb.Error, error) {
 	var problem struct {
 		Code, Detail, Outcome, Owner string
 		Epoch                        uint64
+		Provisional                  bool
 	}
 	err := json.Unmarshal(body, &problem)
 	writes := r.answer == "commit" || r.answer == "resolved" || r.answer == "create_tenant"
 	refusal := &pb.Error{
 		Code:   pb.Code(pb.Code_value["CODE_"+strings.ToUpper(problem.Code)]),
-		Detail: problem.Detail, Epoch: problem.Epoch,
+		Detail: problem.Detail, Epoch: problem.Epoch, Provisional: problem.Provisional,
 		OutcomeUnknown: writes && problem.Outcome != "not_applied",
 	}
 	refusal.Owner, _ = pb.ParseRegion(problem.Owner) // the checker notices if it is needed and missing
