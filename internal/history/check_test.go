@@ -60,6 +60,18 @@ func TestAllowed(t *testing.T) {
 			s.a3.End = s.now + time.Second
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		},
+		"a repeat while a rival has its write in force again": func(s *story) {
+			s.rivalWrites(4)
+			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+		},
+		"a provisional stranded that a rival revives": func(s *story) {
+			s.get(pb.West, "a", "token-1.1", provisional())
+			s.fault(Rivals, "west")
+		},
+		"an unknown before after lost disks": func(s *story) {
+			s.fault(LostDisks, "west")
+			s.forgetsBefore()
+		},
 		"a reported loss": func(s *story) {
 			s.fault(LostDisks, "east")
 			s.vanishes()
@@ -113,7 +125,11 @@ var violations = []struct {
 		s.inBoth(func(e *ending) { e.ledger = append(e.ledger, e.ledger[0]); e.takeover.StrandedWrites++ })
 	}},
 	{ruleLedger, "an item has the wrong before", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Before = nil }) }},
-	{ruleLedger, "an item forgets its before", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown = true }) }},
+	{ruleLedger, "an item forgets its before", (*story).forgetsBefore},
+	{ruleLedger, "an item forgets its before long after disks were lost", func(s *story) {
+		s.Faults = append(s.Faults, &Fault{End: s.a1.End, Kind: LostDisks, Target: "west"})
+		s.forgetsBefore()
+	}},
 	{ruleLedger, "an item has the wrong current", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Current = nil }) }},
 	{ruleLedger, "the takeover miscounts", func(s *story) { s.inBoth(func(e *ending) { e.takeover.StrandedWrites = 0 }) }},
 	{ruleResolution, "an item is discarded unasked", func(s *story) { s.ledgerSays(discarded) }},
@@ -140,6 +156,17 @@ var violations = []struct {
 	}},
 	{ruleFence, "the loser of rival takeovers acknowledges a repeat", func(s *story) {
 		s.fault(Rivals, "east")
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	}},
+	{ruleFence, "a rival repeats a write that it has not built on", func(s *story) {
+		s.rivalWrites(3)
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	}},
+	{ruleFence, "a rival repeats a write after it has lost", func(s *story) {
+		s.rivalWrites(4)
+		s.commit(pb.West, "k6", put("d", "6"), acknowledged(4, 5))
+		s.survives(put("d", "6"))
+		s.inBoth(func(e *ending) { e.tenant.Epoch, e.logs[pb.West][2].Epoch, e.records["d"].Etag = 4, 4, "etag-4.5" })
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},
 	{ruleEpochHeader, "a stale epoch is accepted", func(s *story) { s.a4.Request.GetCommit().Epoch = 1 }},
@@ -177,11 +204,13 @@ var violations = []struct {
 		s.get(pb.West, "a", "token-1.1", refused(pb.Code_CODE_STRANDED))
 		s.fault(Rivals, "west")
 	}},
+	{ruleToken, "a provisional stranded is revived with no rival", func(s *story) { s.get(pb.West, "a", "token-1.1", provisional()) }},
+	{ruleToken, "stranded is provisional for ever", func(s *story) { s.final[pb.West].tokens["token-1.3"] = provisional() }},
 	{ruleToken, "a stranded token is served", func(s *story) { s.get(pb.West, "a", "token-1.3", found("4", "etag-2.3")) }},
 	{ruleToken, "a good token is called stranded", func(s *story) { s.get(pb.West, "b", "token-1.2", refused(pb.Code_CODE_STRANDED)) }},
 	{ruleToken, "a stranded token is for ever not yet", func(s *story) {
 		s.fault(LostDisks, "west")
-		s.inBoth(func(e *ending) { e.tokens["token-1.3"] = pb.Code_CODE_NOT_CAUGHT_UP })
+		s.inBoth(func(e *ending) { e.tokens["token-1.3"] = refused(pb.Code_CODE_NOT_CAUGHT_UP) })
 	}},
 	{ruleToken, "a read's token is ignored", func(s *story) {
 		s.get(pb.West, "a", "", found("4", "etag-2.3")).Response.GetGet().Token = "seen"

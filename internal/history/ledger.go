@@ -25,8 +25,8 @@ func (t *tenant) checkDocuments(w *write) {
 	if w.line.fork > t.trunk.end() && w == w.line.writes[0] && !t.doubtful(w.line) {
 		t.violate(ruleLedger, "the write before a stranded one is in no log and no ledger", w)
 	}
-	if w.item.BeforeUnknown && !t.disksLostSince(0) {
-		t.violate(ruleLedger, "an item does not know what it overwrote, though no disks were lost", w)
+	if w.item.BeforeUnknown && !t.disksLostSince(w.sent) {
+		t.violate(ruleLedger, "an item does not know what it overwrote, though no disks were lost since", w)
 	}
 	for i, op := range w.item.Ops {
 		repeated := slices.ContainsFunc(w.item.Ops[:i], func(earlier *pb.StrandedOp) bool { return earlier.Key == op.Key })

@@ -68,9 +68,10 @@ func (r *reader) checkRefused(call *Call) {
 	case pb.Code_CODE_STRANDED:
 		// A takeover whose region lost its disks said so in good faith. So did one that later lost to a rival,
 		// if it said that it might, or if the rival came back on disks from before it had rejoined.
-		revocable := call.Response.GetError().GetProvisional() || r.disksLostSince(call.Start)
+		provisional := call.Response.GetError().GetProvisional()
+		revocable := provisional || r.disksLostSince(call.Start)
 		truthful = w.fate != survived || r.disksLostIn(call.Region, call.Start) || revocable && r.rivalMayFollow(call.Start)
-		truthful = truthful && !(call.Final && w.fate == lost)
+		truthful = truthful && !(call.Final && (w.fate == lost || provisional))
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil
 	case pb.Code_CODE_NOT_CAUGHT_UP:

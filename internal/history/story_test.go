@@ -29,7 +29,7 @@ type ending struct {
 	logs     map[pb.Region][]*pb.LogEntry
 	ledger   []*pb.StrandedWrite
 	takeover *pb.Takeover
-	tokens   map[string]pb.Code
+	tokens   map[string]*pb.Response
 	digest   string
 }
 
@@ -66,7 +66,7 @@ func newEnding() *ending {
 			Ops:   []*pb.StrandedOp{{Key: "a", Before: []byte("1"), Value: []byte("3"), Current: []byte("4")}},
 		}},
 		takeover: &pb.Takeover{Term: 2, From: pb.East, StrandedWrites: 1},
-		tokens:   map[string]pb.Code{"token-1.3": pb.Code_CODE_STRANDED},
+		tokens:   map[string]*pb.Response{"token-1.3": refused(pb.Code_CODE_STRANDED)},
 	}
 	e.logs[pb.East][2].Stranded = true
 	return e
@@ -96,8 +96,29 @@ func (s *story) survives(op *pb.Op) {
 func (s *story) vanishes() {
 	s.inBoth(func(e *ending) {
 		e.logs[pb.East], e.ledger, e.takeover.StrandedWrites = e.logs[pb.East][:2], nil, 0
-		e.tokens["token-1.3"] = pb.Code_CODE_LOST
+		e.tokens["token-1.3"] = refused(pb.Code_CODE_LOST)
 	})
+}
+
+// rivalWrites has East take over in turn and write c=5 under epoch 3, which ends in the ledger too.
+// As seq 4 it is built on a=3, and as seq 3 it replaces it.
+func (s *story) rivalWrites(seq uint64) {
+	s.fault(Rivals, "east")
+	token := s.commit(pb.East, "k5", put("c", "5"), acknowledged(3, seq)).Response.GetCommit().Token
+	s.inBoth(func(e *ending) {
+		e.logs[pb.East] = append(e.logs[pb.East], entry(4, 3, seq, put("c", "5")))
+		e.logs[pb.East][3].Stranded = true
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "rival", Tenant: "shop", Epoch: 3, Seq: seq, Token: token, IdempotencyKey: "k5", Term: 2,
+			State: pb.StrandedState_STRANDED_STATE_OPEN, Ops: []*pb.StrandedOp{{Key: "c", Value: []byte("5")}},
+		})
+		e.takeover.StrandedWrites++
+		e.tokens[token] = refused(pb.Code_CODE_STRANDED)
+	})
+}
+
+func (s *story) forgetsBefore() {
+	s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown, e.ledger[0].Ops[0].Before = true, nil })
 }
 
 func (s *story) ledgerSays(state pb.StrandedState) {
@@ -178,8 +199,8 @@ func (e *ending) answer(request *pb.Request) *pb.Response {
 	case *pb.Request_Digest:
 		response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{Digest: e.digest, Tenants: 1, Records: uint64(len(e.records))}}
 	case *pb.Request_Get:
-		if code := e.tokens[body.Get.After]; code != 0 {
-			return refused(code)
+		if refusal := e.tokens[body.Get.After]; refusal != nil {
+			return refusal
 		} else if record := e.records[body.Get.Key]; record != nil {
 			return found(string(record.Value), record.Etag)
 		}
@@ -209,5 +230,9 @@ func found(value, etag string) *pb.Response {
 }
 
 func refused(code pb.Code) *pb.Response { return pb.Errorf(code, "refused").Response() }
+
+func provisional() *pb.Response {
+	return (&pb.Error{Code: pb.Code_CODE_STRANDED, Provisional: true}).Response()
+}
 
 func unknown() *pb.Response { return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "timed out").Response() }
