@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,24 @@ func TestARulerWithoutALeaseStrandsNothing(t *testing.T) {
 			c.must(west, get("acme", "a", token))
 		})
 	}
+}
+
+func TestARulerThatLostItsLeaseSaysSoAndGoesOnWhenVouchedFor(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.kill(east)
+	c.must(west, confirmDown(east))
+	c.freeze(west)
+	c.Run(10 * time.Second)
+	c.thaw(west)
+	c.Run(20 * time.Second)
+	advised := func() bool { return strings.Contains(strings.Join(c.status(west).Alarms, "\n"), "homeport vouch") }
+	equal(c, "the owner", c.tenant(west, "acme").Owner, east)
+	equal(c, "that a vouch is advised", advised(), true)
+	c.must(west, vouch("region"))
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", "1", ""))
+	equal(c, "that a vouch is still advised", advised(), false)
 }
 
 func TestStrandedIsProvisionalUntilTheDeposedRegionHasRejoined(t *testing.T) {

@@ -92,6 +92,8 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	}
 	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
+	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.unconfirmed(),
+		"%s has lost its lease since it took over; if %s is still down and has not taken over in turn, see `homeport vouch`", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
