@@ -56,6 +56,17 @@ func TestAForcedReplayClosesItsRivalThoughTheKeyWasTaken(t *testing.T) {
 	}
 }
 
+func TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt(t *testing.T) {
+	c, id := newRivals(t, "once")
+	taker := put("acme", "a", "2", "once")
+	first := c.must(east, taker.CloneVT()).GetCommit().Token
+	c.must(east, forceReplay(id))
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the answer to a repeat", c.must(region, taker.CloneVT()).GetCommit().Token, first)
+	}
+}
+
 // The write that took the key is stranded with the forced replay, and is the one item left open.
 func TestAStrandedForcedReplayIsClosedByTheWriteThatItRepeats(t *testing.T) {
 	for _, when := range []string{"before it is filed", "after it"} {

@@ -109,6 +109,11 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
+		"let a forced replay take another write's key",
+		[]edit{{"shard/receipts.go", "if w.KeyTaken {", "if false {"}},
+		catcher{"internal/core", "TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt"},
+	},
+	{
 		"keep the key of an undone write",
 		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, receiptKey(e))", ""}},
 		simulator,
@@ -223,6 +228,11 @@ var mutants = []mutant{
 		"report no lag when none is known",
 		[]edit{{"mirror/lag.go", "return pb.UnknownLag", "return 0 * pb.UnknownLag"}},
 		catcher{"internal/core", "TestARegionThatRestartsInACutDoesNotKnowItsLag"},
+	},
+	{
+		"never learn the lag",
+		[]edit{{"mirror/lag.go", "if t.reached.at == 0 ||", "if true ||"}},
+		simulator,
 	},
 	{
 		"take a replaced leader's heartbeat for news",

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -79,6 +80,17 @@ func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*hi
 		}
 		done(call)
 	}
+}
+
+// caughtUp is for a cluster at rest. Without it, a lag that is for ever unknown would never be found untrue.
+func (r *run) caughtUp() error {
+	for _, region := range regions {
+		call := r.clients.ask(region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+		if !call.OK() || call.Response.GetStatus().Link.LagSeconds > 1 {
+			return fmt.Errorf("not caught up: %v", call)
+		}
+	}
+	return nil
 }
 
 func (r *run) copies(region pb.Region) (copies []*shard.Shard) {

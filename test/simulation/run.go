@@ -177,7 +177,9 @@ func (r *run) recover() {
 	}
 	r.await("a write to every tenant", r.clients.writeEverywhere)
 	r.await("an answer to every request", r.clients.allAnswered)
-	r.awaitRest("the last writes")
+	if r.awaitRest("the last writes") {
+		r.await("a short lag", r.caughtUp)
+	}
 }
 
 func (r *run) observe() {
