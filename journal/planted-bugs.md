@@ -29,6 +29,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |
 | P1 | end an undo after its first step | the simulator, in its first 20 seeds | later |
+| P1 | let a forced replay take another write's key | core: `TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt` | later; no story caught it |
 | P1 | keep the key of an undone write | the simulator, in its first 20 seeds |  |
 | P1 | re-seed without salvage | core: `TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded` |  |
 | P2 | skip the lease check before the commit | core: `TestARegionWithoutALeaseAppliesNothing` | new |
@@ -51,6 +52,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
 | P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
 | P4 | report no lag when none is known | core: `TestARegionThatRestartsInACutDoesNotKnowItsLag` |  |
+| P4 | never learn the lag | the simulator, in its first 20 seeds | later; it had demanded only that lag is never too short |
 | P4 | take a replaced leader's heartbeat for news | core: `TestALeaderThatWakesFromAPauseBringsNoNews` |  |
 | P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
