@@ -8,8 +8,7 @@ import (
 	"time"
 )
 
-// The samples are real records. "takeover" has a cut, a takeover and its ledger. "rivals" has a takeover, rival ones and a vouch;
-// it lacks two reads that the loser answered "stranded" for writes that survived (see docs/promises.md).
+// The samples are real records. "takeover" has a cut, a takeover and its ledger. "rivals" has a takeover, rival ones and a vouch.
 func sample(t *testing.T, name string) ([]*call, faults) {
 	t.Helper()
 	calls, err := readRecord("testdata/" + name + "/record.gz")
@@ -167,6 +166,7 @@ func liesOfRivals(truth *judge) []lie {
 	probe := func(name string) func(*call) bool {
 		return func(k *call) bool { return k.Kind == "probe" && k.Subject == name }
 	}
+	revived := func(k *call) bool { return k.answer().Provisional && during("false-word", code("stranded"))(k) }
 	succeed := func(k *call) { k.Status, k.Body = 200, "{}" }
 	return []lie{
 		{"P1 an acknowledged replay is in force or in the ledger", kind("discard"), swap(`"discarded"`, `"replayed"`)},
@@ -183,6 +183,11 @@ func liesOfRivals(truth *judge) []lie {
 		{"P3 paging repeats no record and skips none", kind("page"), func(k *call) { k.Page.Prefix = "b" }},
 		{"P3 paging repeats no record and skips none", laterPages, func(k *call) { k.Page.LastKey = "" }},
 		{"P3 paging repeats no record and skips none", laterPages, func(k *call) { k.Page.LastKey = "d" }},
+		{"P3 a token is refused for a true reason", code("stranded"), swap(`"provisional":true`, `"provisional":false`)},
+		{"P3 a token is refused for a true reason", revived, func(k *call) { k.Region = other(k.Region) }},
+		{"P3 a token is refused for a true reason", revived, later(10 * time.Second)},
+		{"P3 a token is refused for a true reason", revived, later(-15 * time.Second)},
+		{"P3 stranded is provisional only until the rejoin", final("get"), swap(`"code"`, `"provisional":true,"code"`)},
 		{"P3 a limit is where the documents put it", probe("a larger one"), succeed},
 		{"P3 a limit is where the documents put it", probe("the largest record"), fail("too_large")},
 		{"P3 a log's rejoins name what was stranded", final("log"), swap(`"cut":`, `"cut":1`)},
@@ -245,6 +250,24 @@ func TestAnExcuseCoversOnlyWhatItsFaultExplains(t *testing.T) {
 	}
 	if tally := check(calls, faults{{start, end, "false-word", "west"}}).rules["P3 a failed condition was false"]; tally == nil || tally.broken == 0 {
 		t.Error("after a false word any condition may fail")
+	}
+}
+
+func TestOnlyALosingRulerIsExcused(t *testing.T) {
+	calls, faults := sample(t, "rivals")
+	rivalless := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.kind == "winning" })
+	if check(calls, rivalless).rules["P3 a token is refused for a true reason"].broken == 0 {
+		t.Error("a write may come back to life without a rival takeover")
+	}
+	faults = slices.DeleteFunc(faults, func(f fault) bool { return f.kind == "false-word" })
+	for _, region := range regions {
+		groundless := lie{in: func(k *call) bool { return kind("write")(k) && k.Region == region && faults.excuse(k, "winning", "") }, tell: func(k *call) {
+			fail("precondition_failed")(k)
+			k.Write.Cond, k.Write.Ops[0].Key = "*", "never-written"
+		}}
+		if check(groundless.toldOf(calls), faults).rules["P3 a failed condition was false"].broken <= check(calls, faults).rules["P3 a failed condition was false"].broken {
+			t.Errorf("any condition may fail in %s when it has a rival", region)
+		}
 	}
 }
 

@@ -144,7 +144,10 @@ func translate(response *pb.Response, k *call) {
 		if refusal.OutcomeUnknown {
 			outcome = "unknown"
 		}
-		text, _ := json.Marshal(map[string]any{"code": code, "outcome": outcome, "detail": refusal.Detail, "epoch": refusal.Epoch, "owner": word(refusal.Owner)})
+		text, _ := json.Marshal(map[string]any{
+			"code": code, "outcome": outcome, "detail": refusal.Detail,
+			"epoch": refusal.Epoch, "owner": word(refusal.Owner), "provisional": refusal.Provisional,
+		})
 		k.Status, k.Token, k.Body = statuses[code], refusal.Token, string(text)
 	}
 }

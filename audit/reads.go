@@ -124,11 +124,18 @@ func (j *judge) checkToken(t *tenant, k *call) {
 		return
 	}
 	const rule = "P3 a token is refused for a true reason"
-	switch k.answer().Code {
+	switch a := k.answer(); a.Code {
 	case "lost":
 		j.demand(rule, after == nil, k)
 	case "stranded":
-		j.demand(rule, after == nil || after.stranded, k)
+		undone := after == nil || after.stranded
+		revived := !undone && a.Provisional && writer(after.epoch) != k.Region && j.fromALoser(k)
+		if j.demand(rule, undone || revived, k); revived {
+			j.facts["provisional answers of stranded, for writes that a rival revived"]++
+		}
+		if k.Final {
+			j.demand("P3 stranded is provisional only until the rejoin", !a.Provisional, k)
+		}
 	case "invalid", "tenant_not_found":
 		j.demand(rule, false, k)
 	}

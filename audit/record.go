@@ -86,7 +86,7 @@ type answer struct {
 	Value                             doc
 	Action                            string
 	Offset, Cut                       int
-	Stranded                          bool
+	Stranded, Provisional             bool
 	Items                             []answer
 	Next                              string
 	Ops                               []itemOp

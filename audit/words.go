@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // recovery is how long a region may take to act on a vouch.
 const recovery = 3 * time.Second
@@ -49,4 +52,19 @@ func (j *judge) recordsVouch(f fault) bool {
 		}
 	}
 	return count <= 0
+}
+
+// fromALoser says that the call was answered by a ruler that lost to a rival takeover, in that very reign: between
+// the call and the rival's takeover, whichever came first, its region's statuses never ceased to call the rival deposed.
+func (j *judge) fromALoser(k *call) bool {
+	return slices.ContainsFunc(j.faults, func(f fault) bool {
+		from, to := k.End, f.start
+		if from.After(to) {
+			from, to = f.start, k.Start
+		}
+		return f.kind == "winning" && f.target != k.Region && !slices.ContainsFunc(j.calls, func(s *call) bool {
+			between := s.Start.After(from.Add(slack)) && s.End.Before(to.Add(-slack))
+			return s.Kind == "status" && s.Region == k.Region && s.ok() && between && s.answer().Deposed != f.target
+		})
+	})
 }

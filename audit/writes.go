@@ -118,6 +118,9 @@ func (j *judge) checkOrder(t *tenant) {
 		case a.Code != "precondition_failed" || j.faults.excuse(k, "lost-disks", ""):
 		case j.faults.excuse(k, "false-word", ""): // both regions write, and each knows only its own
 			j.checkFailedCondition(t, k, own[k.Region])
+		case !t.mayFail(k, seqs) && j.fromALoser(k): // it had cut off the winner's last writes
+			j.facts["conditions that failed for lack of a write that a rival revived"]++
+			j.checkFailedCondition(t, k, own[k.Region])
 		default:
 			j.checkFailedCondition(t, k, seqs)
 		}
@@ -133,7 +136,7 @@ func (j *judge) checkOrder(t *tenant) {
 			asked = tries[slices.IndexFunc(tries, func(try *call) bool { return !try.refused() })]
 			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(asked.Start).height, seqs.before(asked.Start).by, k)
 		}
-		if known := epochs.before(asked.Start); a.Epoch < known.height && j.faults.excuse(asked, "false-word", "") {
+		if known := epochs.before(asked.Start); a.Epoch < known.height && j.afterFalseWord(t, asked, k) {
 			j.facts["stale epochs acknowledged after a false confirm_down"]++
 		} else {
 			j.demand("P2 no write is acknowledged under a stale epoch", a.Epoch >= known.height, known.by, k)
@@ -141,10 +144,23 @@ func (j *judge) checkOrder(t *tenant) {
 	}
 }
 
+// afterFalseWord says that an attempt which can have earned the acknowledgement was made while a word was false.
+// That need not be the first, which the other region may have taken and then stranded.
+func (j *judge) afterFalseWord(t *tenant, first, acknowledged *call) bool {
+	return slices.ContainsFunc(t.attempts[first.Write.ID], func(try *call) bool {
+		earned := try == first || try.ok() && try.Token == acknowledged.Token && try.Start.Before(acknowledged.End)
+		return earned && j.faults.excuse(try, "false-word", "")
+	})
+}
+
 // checkFailedCondition demands a version that fails it, no older than the writes that its judge must have known.
 func (j *judge) checkFailedCondition(t *tenant, k *call, known tide) {
-	j.demand("P3 a failed condition was false", t.any(k, "", known.before(k.Start).height, func(v *version) bool {
+	j.demand("P3 a failed condition was false", t.mayFail(k, known), k)
+}
+
+func (t *tenant) mayFail(k *call, known tide) bool {
+	return t.any(k, "", known.before(k.Start).height, func(v *version) bool {
 		by := v.records[k.Write.Ops[0].Key]
 		return !t.mayHold(k.Write, v) || by != nil && by.etag == ""
-	}), k)
+	})
 }
