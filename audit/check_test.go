@@ -271,6 +271,35 @@ func TestOnlyALosingRulerIsExcused(t *testing.T) {
 	}
 }
 
+// A list shows a later epoch, as after a move that never crossed the link. Then a stranded write is acknowledged again.
+func TestARepeatIsStaleUnlessTheLaterEpochWasBuiltOnIt(t *testing.T) {
+	calls, faults := sample(t, "takeover")
+	truth := check(calls, faults)
+	versionOf := func(k *call) *version {
+		if of := truth.tenants[k.Tenant]; of != nil && k.ok() && !k.Final {
+			return of.tokens[k.Token]
+		}
+		return nil
+	}
+	at := slices.IndexFunc(calls, func(k *call) bool { return k.Kind == "list" && versionOf(k) != nil && versionOf(k).stranded })
+	shown := calls[at]
+	first := calls[slices.IndexFunc(calls, func(k *call) bool { return k.Kind == "write" && versionOf(k) == versionOf(shown) })]
+	repeat := first.clone()
+	repeat.Start, repeat.End = shown.End.Add(time.Millisecond), shown.End.Add(2*time.Millisecond)
+	stale := func(calls []*call) int {
+		return check(calls, faults).rules["P2 no write is acknowledged under a stale epoch"].broken
+	}
+	for token, want := range map[string]int{shown.Token: 0, versionOf(shown).parent.token: 1} {
+		moved := lie{in: func(k *call) bool { return k == shown }, tell: func(k *call) {
+			swap(`"epoch":`, `"epoch":1`)(k)
+			k.Token = token
+		}}.toldOf(calls)
+		if got := stale(append(slices.Clip(moved), repeat)) - stale(moved); got != want {
+			t.Errorf("after a list of %s, the repeat was found stale %d times, want %d", token, got, want)
+		}
+	}
+}
+
 func TestOnlyIntactNoiseIsRemoved(t *testing.T) {
 	const b = bulk(100)
 	var sent string

@@ -136,12 +136,25 @@ func (j *judge) checkOrder(t *tenant) {
 			asked = tries[slices.IndexFunc(tries, func(try *call) bool { return !try.refused() })]
 			j.demand("P3 writes are ordered as they happened", v.seq > seqs.before(asked.Start).height, seqs.before(asked.Start).by, k)
 		}
-		if known := epochs.before(asked.Start); a.Epoch < known.height && j.afterFalseWord(t, asked, k) {
+		known := epochs.before(asked.Start)
+		if a.Epoch < known.height && v != nil && v.stranded {
+			known = t.notBuiltOn(v, epochMarks).before(asked.Start)
+		}
+		if a.Epoch < known.height && j.afterFalseWord(t, asked, k) {
 			j.facts["stale epochs acknowledged after a false confirm_down"]++
 		} else {
 			j.demand("P2 no write is acknowledged under a stale epoch", a.Epoch >= known.height, known.by, k)
 		}
 	}
+}
+
+// notBuiltOn leaves out the answers that show a stranded write still in force. Its region may have moved the
+// tenant on, or taken over in turn, before it learnt of the takeover; until then it rightly repeats its answer.
+func (t *tenant) notBuiltOn(v *version, marks []mark) tide {
+	return tideOf(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool {
+		shown := t.tokens[m.by.Token]
+		return shown != nil && shown.includes(v)
+	}))
 }
 
 // afterFalseWord says that an attempt which can have earned the acknowledgement was made while a word was false.
