@@ -71,8 +71,8 @@ type Conditions struct {
 func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
-	c.Live, c.Spare = &Lane{control: c}, c.pacedLane(restingSparePace)
-	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane(restingExcessPace)}
+	c.Live, c.Spare = &Lane{control: c}, c.pacedLane()
+	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane()}
 	return c
 }
 

@@ -12,9 +12,8 @@ const (
 	// mostOwedPace it is what the backlogs' deadlines call for.
 	slowestPace  = 2500
 	mostOwedPace = 48_000
-	// Where the lanes start from: that of tenants' excess, and that of a whole cell's backlogs.
-	restingExcessPace = 10_000
-	restingSparePace  = 30_000
+	// restingPace is where a lane starts from. It is for a whole cell, whose shards have one leader.
+	restingPace = 30_000
 	// burst is how much unused time a lane may save up.
 	burst = 10 * time.Millisecond
 )
@@ -27,17 +26,14 @@ type Lane struct {
 	flying  Cost
 	serving bool
 
-	resting float64
-	pace    float64         // zero for no limit
-	paid    machine.Instant // when all that has begun will have been paid for
-	owed    float64         // a pace
-	armed   bool
-	begun   Cost // since the last review
+	pace  float64         // zero for no limit
+	paid  machine.Instant // when all that has begun will have been paid for
+	owed  float64         // a pace
+	armed bool
+	begun Cost // since the last review
 }
 
-func (c *Control) pacedLane(resting float64) *Lane {
-	return &Lane{control: c, resting: resting, pace: resting}
-}
+func (c *Control) pacedLane() *Lane { return &Lane{control: c, pace: restingPace} }
 
 // Await calls turn once the lane has room, perhaps at once. If turn still has work, it calls Begin.
 func (l *Lane) Await(turn func()) {
@@ -101,7 +97,7 @@ func (l *Lane) adjust(factor float64, elapsed time.Duration) {
 		factor = max(factor, 1) // whatever slowed the clients, it was not this lane
 	}
 	used := float64(l.begun) / elapsed.Seconds()
-	l.pace = max(slowestPace, min(l.owed, mostOwedPace), min(l.pace*factor, max(l.resting, 2*used)))
+	l.pace = max(slowestPace, min(l.owed, mostOwedPace), min(l.pace*factor, max(restingPace, 2*used)))
 	l.begun = 0
 }
 
