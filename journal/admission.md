@@ -38,5 +38,17 @@ So fewer writes are served than before when reads take the processors: every hop
 **Moves were the same problem.** A failback proposed in all 48 shards at once, and each tenant's pause included every other shard's move, in both regions. Moves now wait
 for spare capacity. On one core a node, the p99 pause of 20,000 tenants fell from 444 and 713 ms to 262 and 311 ms; on two, `workloads/storm.json` gave 147 ms, and 2.2 s in all.
 
+**Bulk commits were slowed by a later change.** Tenants' excess starts from a resting pace, which is each node's own. When [one node came to lead a whole cell](one-leader-a-cell.md),
+a cell had one such pace where it had had three, and commits of 500 records left 60 ms apart. We saw it only on running that shape again: write p99 140 to 166 ms, where `2e9b7ee` gave 94 to 99.
+The pace is now 30,000 a second and not 10,000. Old and new in turn, three times, with six nodes on eight cores and a tenth of the peak's rates:
+
+| Write p99, ms | Before | After |
+|---|---|---|
+| Only commits of 500, 20 a second | 113, 114, 121 | 36, 27, 36 |
+| The peak, with one write in 250 such a commit | 17, 22, 16 | 13, 11, 77 |
+| The others', beside a tenant that writes 12,750 times a second | 12.9, 11.4, 11.9 | 12.4, 11.3, 14.1 |
+
+The run that gave 77 was also twice as slow at the plain peak, where the pace plays no part. The change was not tried at full size.
+
 **A dead leader** was replaced in under a second, but what had been passed to it waited out its own timeout. It is now given up as soon as the leader is known to be
 silent. With a node paused, the longest write fell from 1.7 to 1.0 s, and the longest far write from 2.2 to 1.2 s; with one killed, from 1.3 and 1.8 to 1.0 and 1.4 s.

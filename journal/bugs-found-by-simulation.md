@@ -106,9 +106,13 @@ The same run breaks P2, and that stays. The takeover had been lost with all the 
 
 Seed 6519, once full disks had been added to the faults: a copy of the directory was erased for being behind a restart. The leader greeted its node, but died before
 it was sure of the placement and could give it a new one. A node makes itself a copy only if no leader has greeted it, so this one never did, and not even a `vouch`
-helped; only restarting it would have. Now it also does so when the leader that greeted it is gone.
+helped; only restarting it would have. The first mend had it do so once that leader was gone.
 
-The same run showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
+Seeds 18344 and 22059 showed that to be too little, with nothing but two restarts and one lost disk. The leader lived on, and the third copy was wiped. Its peers were up, so it
+did not resign; they had no copies, so it could commit nothing; and it gave out copies only after a commit. The region stayed fenced for good. Now a node that the chart names for
+the directory makes itself a copy whenever it has none, on the word of the leader or, with no leader, of any copy that counts it as a voter.
+
+Seed 6519 also showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
 directory silent, and took over again: 20 terms in two and a half minutes. Reinstatement now waits until that directory answers.
 
 ## A last copy that nobody would place

@@ -22,20 +22,24 @@ type convener struct {
 	reminding cooldown
 }
 
+// needed holds until a steward speaks, and again if one names this node for the directory and gives it
+// no copy. A steward places nothing that it is unsure of, and may need this very copy to become sure.
 func (c *convener) needed() bool {
-	// A steward may have named this node for the directory, and gone before it was sure enough to place it.
-	abandoned := func() bool { return !c.agent.connected() && slices.Contains(c.seats(), c.name) }
-	return !c.placed && (!c.agent.informed() || abandoned()) && len(c.voters()) == 0
+	own, exists := c.ownCopy()
+	if exists {
+		return len(own.Voters) == 0 && !c.placed && !c.agent.informed()
+	}
+	return !c.agent.informed() || slices.Contains(c.seats(), c.name)
 }
 
-// voters returns those that this node's copy of the directory knows of: none if it is empty or absent.
-func (c *convener) voters() []string {
+// ownCopy describes this node's copy of the directory. An empty one knows of no voters.
+func (c *convener) ownCopy() (_ replica.CopyReport, exists bool) {
 	for _, r := range c.host.Copies() {
 		if r.ID == replica.DirectoryGroup {
-			return r.Voters
+			return r, true
 		}
 	}
-	return nil
+	return replica.CopyReport{}, false
 }
 
 func (c *convener) place(nodes []string) {
@@ -94,7 +98,8 @@ func (c *convener) overhear(from machine.Sender, version uint64) {
 }
 
 func (c *convener) tell(to machine.Sender, ask *directorypb.Ask) {
-	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: c.voters(), Version: c.near.chart.Version}
+	own, _ := c.ownCopy()
+	t := &directorypb.Tell{Leader: c.liveLeader(), Voters: own.Voters, Version: c.near.chart.Version}
 	if ask.Chart {
 		t.Chart = c.near.chart
 	}
@@ -111,11 +116,13 @@ func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
 	}
 	c.overhear(from, t.Version)
 	c.answered[from.Name] = t.Leader == "" && t.Version <= c.near.chart.Version
-	switch {
-	case t.Leader != "":
+	if t.Leader != "" && !c.agent.connected() {
 		c.agent.hello(c.peer(t.Leader))
-	case slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name):
-		// The teller's copy is not empty, so this cannot form a group; and it may need this node to find a leader.
+	}
+	knowsBest := t.Leader == "" || t.Leader == from.Address
+	if knowsBest && slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name) {
+		// The teller's copy is not empty, so this cannot form a group. It may need this node to find a
+		// leader or, if it leads, to commit anything.
 		c.place(t.Voters)
 	}
 }

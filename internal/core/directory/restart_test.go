@@ -260,24 +260,39 @@ func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
 	})
 }
 
-// The steward greets an empty node while it is still unsure of the placement, and dies before it is sure.
-func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
-	r := settledRegion(t, "...", 2)
+// newUnsureRegion returns a region whose steward has greeted an empty node, and is not yet sure
+// enough of the placement to give it a copy.
+func newUnsureRegion(t *testing.T) (r *region, steward, third *node) {
+	r = settledRegion(t, ".....", 2)
 	r.world.Run(2 * keepGap)
 	r.kill(r.nodes...)
 	r.start(r.nodes...)
-	steward := r.leader()
-	wiped := r.nodes[(slices.Index(r.nodes, steward)+1)%3]
-	r.wipe(wiped)
-	r.start(wiped)
-	r.world.RunUntil(time.Second, wiped.agent.informed)
-	if copies := wiped.host.Copies(); !wiped.agent.informed() || len(copies) != 0 {
+	steward = r.leader()
+	others := slices.DeleteFunc(r.named(steward.seats()...), func(n *node) bool { return n == steward })
+	empty := others[0]
+	r.wipe(empty)
+	r.start(empty)
+	r.world.RunUntil(time.Second, empty.agent.informed)
+	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
 		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
 	}
+	return r, steward, others[1]
+}
+
+func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
+	r, steward, _ := newUnsureRegion(t)
 	r.kill(steward)
 	r.world.Run(10 * time.Second)
 	for _, n := range r.running() {
 		n.host.VouchDisks()
 	}
 	r.leader()
+}
+
+// The empty node is up, so the steward does not resign. But it can commit nothing, and so greet nobody.
+func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
+	r, _, third := newUnsureRegion(t)
+	r.wipe(third)
+	r.start(third)
+	r.settle()
 }
