@@ -115,6 +115,15 @@ the directory makes itself a copy whenever it has none, on the word of the leade
 Seed 6519 also showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
 directory silent, and took over again: 20 terms in two and a half minutes. Reinstatement now waits until that directory answers.
 
+## A floor that no candidate could reach
+
+Those three seeds were one in ten thousand, and all were about single machines. So we ran seeds with only those faults, one every second or two, by a passing edit of `drawSetting`.
+Seed 100436 of that sweep left a shard without a leader for good. A copy was being added, and its promotion was in the logs but not committed. The leader sent it one more entry and
+lost power before its own sync. On restart the newcomer had the longest log, so nobody would vote for a shorter one; and it did not know that it was a voter, so it never stood.
+
+To let it stand would mean giving Raft a roster that may yet be overwritten. Instead its log sets no floor. That is safe against the loss of any one disk: three of four voters
+include two of the three before. With fewer than three voters it is not, so there the old rule stays, and so does the wait.
+
 ## A last copy that nobody would place
 
 Seed 7716: one of a shard's copies was being sent again, a second's machine was destroyed, and the region restarted. The directory does not trust

@@ -247,3 +247,28 @@ func TestAVoterThatMayHaveBeenAddedIsWaitedFor(t *testing.T) {
 	c.write(1)
 	c.settle()
 }
+
+// A leader sends entries before it has synced them, so after a power loss a learner may have the longest log.
+func TestALearnerWithTheLongestLogDoesNotStopTheElection(t *testing.T) {
+	c := running(t, 4, 1)
+	a, d := c.node("a"), c.node("d")
+	c.place(0, "a", "b", "d")
+	promoting := func(r *replicapb.Roster) bool { return len(r.Voters) == 4 }
+	if !c.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(a.lists[0].group.log.rosters, promoting) }) {
+		t.Fatal("d was not promoted")
+	}
+	c.cut(a, c.node("b"))
+	c.cut(a, c.node("c"))
+	a.syncTime = time.Hour
+	_ = a.lists[0].propose()
+	c.Run(100 * time.Millisecond)
+	c.kill(c.nodes...)
+	c.heal()
+	a.syncTime = 0
+	c.start(c.nodes...)
+	if !a.lists[0].group.log.last().before(d.lists[0].group.log.last()) {
+		t.Fatal("d's log is not the longest")
+	}
+	c.write(1)
+	c.settle()
+}
