@@ -123,7 +123,7 @@ func (g *Group) conclude(p picture, others []string) {
 // has that was committed is on two of the three voters before it.
 func awaitsPromotion(node string, r *replicapb.Report) bool {
 	voters := r.Roster.GetVoters()
-	return len(r.Pending) == 1 && len(voters) >= 3 && !slices.Contains(voters, node)
+	return len(r.Pending) <= 1 && len(voters) >= 3 && !slices.Contains(voters, node)
 }
 
 // found creates the group, if every node of its placement has an empty copy and the same placement,

@@ -272,3 +272,38 @@ func TestALearnerWithTheLongestLogDoesNotStopTheElection(t *testing.T) {
 	c.write(1)
 	c.settle()
 }
+
+// One learner's log may hold the promotion of another, which has yet to hear of it.
+func TestALearnerThatLacksItsPromotionSetsNoFloor(t *testing.T) {
+	c := running(t, 5, 1)
+	a, d, e := c.node("a"), c.node("d"), c.node("e")
+	leader := a.lists[0].group
+	c.isolate(d)
+	c.place(0, "a", "d", "e")
+	c.isolate(e)
+	c.await("two learners", 5*time.Second, func() bool { return len(leader.roster().Learners) == 2 })
+	placement := leader.placement
+	leader.placement = nil // holds the roster still
+	c.heal()
+	c.await("them to catch up", 5*time.Second, func() bool { return leader.caughtUp("d") && leader.caughtUp("e") })
+	c.Run(time.Second)
+
+	c.cut(a, c.node("b"))
+	c.cut(a, c.node("c"))
+	a.syncTime = time.Hour
+	_ = a.lists[0].propose()
+	c.Run(20 * time.Millisecond)
+	c.cut(a, d)
+	a.host.Place(0, placement)
+	c.await("d's promotion to reach e", time.Second, func() bool { return len(e.lists[0].group.log.rosters) == 1 })
+	c.Run(20 * time.Millisecond)
+	c.kill(c.nodes...)
+	c.heal()
+	a.syncTime = 0
+	c.start(c.nodes...)
+	if log := d.lists[0].group.log; !a.lists[0].group.log.last().before(log.last()) {
+		t.Fatal("d's log is no longer than the voters'")
+	}
+	c.write(1)
+	c.settle()
+}
