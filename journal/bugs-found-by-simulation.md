@@ -111,6 +111,7 @@ helped; only restarting it would have. The first mend had it do so once that lea
 Seeds 18344 and 22059 showed that to be too little, with nothing but two restarts and one lost disk. The leader lived on, and the third copy was wiped. Its peers were up, so it
 did not resign; they had no copies, so it could commit nothing; and it gave out copies only after a commit. The region stayed fenced for good. Now a node that the chart names for
 the directory makes itself a copy whenever it has none, on the word of the leader or, with no leader, of any copy that counts it as a voter.
+Review showed "any" to be too much: a copy that had slept through two moves got the empty node's vote, and led a second directory. Once a steward has spoken, only a copy that the chart names is believed.
 
 Seed 6519 also showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
 directory silent, and took over again: 20 terms in two and a half minutes. Reinstatement now waits until that directory answers.
@@ -123,6 +124,8 @@ lost power before its own sync. On restart the newcomer had the longest log, so 
 
 To let it stand would mean giving Raft a roster that may yet be overwritten. Instead its log sets no floor. That is safe against the loss of any one disk: three of four voters
 include two of the three before. With fewer than three voters it is not, so there the old rule stays, and so does the wait.
+
+Review found the same wait with two learners, when the promotion of one is only in the other's log. So the rule also covers a learner that has no promotion in its own.
 
 ## A last copy that nobody would place
 

@@ -61,6 +61,9 @@ func (c *convener) tick() {
 	if !slices.Contains(seats, c.name) || now.Sub(c.started) < 5*tick {
 		return
 	}
+	if c.agent.connected() {
+		clear(c.answered) // there is a leader, whatever they said before
+	}
 	silent, tooMany := c.silent()
 	if !tooMany && c.heardAll() {
 		c.m.Log().Info("no node knows of a directory: forming one", "on", seats)
@@ -119,7 +122,9 @@ func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
 	if t.Leader != "" && !c.agent.connected() {
 		c.agent.hello(c.peer(t.Leader))
 	}
-	knowsBest := t.Leader == "" || t.Leader == from.Address
+	// A copy that a steward's chart does not name may be a relic, which this node's vote would revive.
+	credible := !c.agent.informed() || slices.Contains(c.seats(), from.Name)
+	knowsBest := t.Leader == from.Address || t.Leader == "" && credible
 	if knowsBest && slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name) {
 		// The teller's copy is not empty, so this cannot form a group. It may need this node to find a
 		// leader or, if it leads, to commit anything.

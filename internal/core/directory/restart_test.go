@@ -296,3 +296,50 @@ func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
 	r.start(third)
 	r.settle()
 }
+
+// A copy that slept through two moves of the directory still counts the empty node as a voter.
+func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
+	r := settledRegion(t, "...", 2)
+	r.world.Run(2 * keepGap)
+	empty, relic := r.nodes[0], r.nodes[1]
+	old := relic.crashed()
+	added := r.grow("..")
+	for _, n := range r.nodes[1:3] {
+		r.must(change("drain", n.name))
+	}
+	r.settle()
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.start(empty, r.nodes[2], added[0], added[1])
+	r.await(time.Minute, "a newcomer leads", func() error {
+		if r.findLeader() == empty {
+			r.kill(empty, added[0], added[1])
+			r.start(added...)
+			r.start(empty)
+		}
+		return unless(r.findLeader() != nil, "none")
+	})
+	r.wipe(empty)
+	r.start(empty)
+	r.world.RunUntil(time.Second, empty.agent.informed)
+	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	}
+
+	// The relic hears nothing of the new directory, and its answer comes before the steward's.
+	steward := r.findLeader()
+	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
+	apart := func(from, to machine.Peer) bool {
+		return isAdded(from) && to == relic.peer || isAdded(to) && from == relic.peer
+	}
+	r.world.Blocked = func(from, to machine.Peer) bool { return apart(from, to) || from == empty.peer && to == steward.peer }
+	relic.disk = old
+	r.start(relic)
+	r.world.Run(14 * tick)
+	r.world.Blocked = apart
+	if r.world.RunUntil(10*time.Second, func() bool { return relic.steward != nil }) {
+		t.Fatal("the relic leads a second directory")
+	}
+	r.world.Blocked = nil
+	r.settle()
+}
