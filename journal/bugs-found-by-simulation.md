@@ -111,7 +111,7 @@ helped; only restarting it would have. The first mend had it do so once that lea
 Seeds 18344 and 22059 showed that to be too little, with nothing but two restarts and one lost disk. The leader lived on, and the third copy was wiped. Its peers were up, so it
 did not resign; they had no copies, so it could commit nothing; and it gave out copies only after a commit. The region stayed fenced for good. Now a node that the chart names for
 the directory makes itself a copy whenever it has none, on the word of the leader or, with no leader, of any copy that counts it as a voter.
-Review showed "any" to be too much: a copy that had slept through two moves got the empty node's vote, and led a second directory. Once a steward has spoken, only a copy that the chart names is believed.
+Review showed "any" to be too much: a copy that had slept through two moves got the empty node's vote, and led a second directory. A wiped node that was cut off with such a copy had always been able to do that. It now hears every node that answers first, and believes only a copy that the latest chart names, or that has that chart. Nor does it form a directory while most of the seats are silent: that left it an empty copy, which voted for the relic just the same.
 
 Seed 6519 also showed a second fault, which the checker had no rule for. That region's shards were well, so they rejoined, and the other reinstated it, found its
 directory silent, and took over again: 20 terms in two and a half minutes. Reinstatement now waits until that directory answers.

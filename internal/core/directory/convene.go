@@ -16,7 +16,7 @@ import (
 type convener struct {
 	*Service
 	placed    bool
-	answered  map[string]bool // knows of no leader, and of no later chart
+	answers   map[string]*directorypb.Tell
 	asking    cooldown
 	learning  cooldown
 	reminding cooldown
@@ -49,7 +49,7 @@ func (c *convener) place(nodes []string) {
 
 func (c *convener) tick() {
 	if !c.needed() {
-		clear(c.answered)
+		clear(c.answers)
 		return
 	}
 	now, seats := c.m.Now(), c.seats()
@@ -62,7 +62,7 @@ func (c *convener) tick() {
 		return
 	}
 	if c.agent.connected() {
-		clear(c.answered) // there is a leader, whatever they said before
+		clear(c.answers) // there is a leader, whatever they said before
 	}
 	silent, tooMany := c.silent()
 	if !tooMany && c.heardAll() {
@@ -71,7 +71,12 @@ func (c *convener) tick() {
 		return
 	}
 	if c.asking.due(now, beat(len(c.known()))/2) {
+		if voters := c.invitation(); voters != nil {
+			c.place(voters)
+			return
+		}
 		for _, name := range silent {
+			delete(c.answers, name)
 			to, _ := c.Resolve(name)
 			c.ask(to, false)
 		}
@@ -81,16 +86,50 @@ func (c *convener) tick() {
 	}
 }
 
-// silent returns the nodes that have yet to answer. Too few to hold a directory may stay so; but a new
-// region needs all its founders.
+// knowsMore reports whether a node knows of a leader, or of a later chart than this one does.
+func (c *convener) knowsMore(t *directorypb.Tell) bool {
+	return t.Leader != "" || t.Version > c.near.chart.Version
+}
+
+// invites reports whether a node's copy counts both it and this node as voters. That copy is not
+// empty, so to join it cannot form a group.
+func (c *convener) invites(name string, t *directorypb.Tell) bool {
+	return slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, name)
+}
+
+// invitation returns the voters of a copy that needs this node to find a leader, or nil. The copy may be a
+// relic of a directory that has moved on, which this node's vote would revive. So all that answer are
+// heard first, and it must be one that their latest chart names, or have that chart itself.
+func (c *convener) invitation() (voters []string) {
+	if !c.heardAll() {
+		return nil
+	}
+	for _, m := range c.known() {
+		switch t := c.answers[m.Name]; {
+		case t == nil:
+		case c.knowsMore(t):
+			return nil
+		case !c.invites(m.Name, t):
+		case slices.Contains(c.seats(), m.Name), !c.agent.informed() && t.Version == c.near.chart.Version:
+			voters = t.Voters
+		}
+	}
+	return voters
+}
+
+// silent returns the nodes that have yet to say that they know no more than this one. Too few to
+// hold a directory may stay so, unless they are most of its seats; but a new region needs all its founders.
 func (c *convener) silent() (names []string, tooMany bool) {
 	for _, m := range c.known() {
-		if !c.answered[m.Name] {
+		if t := c.answers[m.Name]; t == nil || c.knowsMore(t) {
 			names = append(names, m.Name)
 		}
 	}
-	isNew := len(c.near.chart.Members) == 0
-	return names, len(names) >= placement.Copies || isNew && len(names) > 0
+	if isNew := len(c.near.chart.Members) == 0; isNew {
+		return names, len(names) > 0
+	}
+	seats := c.seats()
+	return names, len(names) >= placement.Copies || 2*len(without(seats, names)) <= len(seats)
 }
 
 // overhear asks for the chart of a node that remembers more than this one.
@@ -118,16 +157,11 @@ func (c *convener) told(from machine.Sender, t *directorypb.Tell) {
 		c.chartsChanged()
 	}
 	c.overhear(from, t.Version)
-	c.answered[from.Name] = t.Leader == "" && t.Version <= c.near.chart.Version
+	c.answers[from.Name] = t
 	if t.Leader != "" && !c.agent.connected() {
 		c.agent.hello(c.peer(t.Leader))
 	}
-	// A copy that a steward's chart does not name may be a relic, which this node's vote would revive.
-	credible := !c.agent.informed() || slices.Contains(c.seats(), from.Name)
-	knowsBest := t.Leader == from.Address || t.Leader == "" && credible
-	if knowsBest && slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, from.Name) {
-		// The teller's copy is not empty, so this cannot form a group. It may need this node to find a
-		// leader or, if it leads, to commit anything.
-		c.place(t.Voters)
+	if t.Leader == from.Address && c.invites(from.Name, t) {
+		c.place(t.Voters) // the leader may need this node to commit anything
 	}
 }

@@ -297,18 +297,39 @@ func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
 	r.settle()
 }
 
-// A copy that slept through two moves of the directory still counts the empty node as a voter.
-func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
-	r := settledRegion(t, "...", 2)
+// newMovedRegion returns one whose directory has moved from its second and third nodes to two new ones, and
+// the second's disk from before. That is a relic, which still counts the first as a voter.
+func newMovedRegion(t *testing.T) (r *region, added []*node, old *vfs.MemFS) {
+	r = settledRegion(t, "...", 2)
 	r.world.Run(2 * keepGap)
-	empty, relic := r.nodes[0], r.nodes[1]
-	old := relic.crashed()
-	added := r.grow("..")
+	old = r.nodes[1].crashed()
+	added = r.grow("..")
 	for _, n := range r.nodes[1:3] {
 		r.must(change("drain", n.name))
 	}
 	r.settle()
 	r.world.Run(2 * keepGap)
+	return r, added, old
+}
+
+func TestAWipedNodeThatIsCutOffWithARelicDoesNotJoinIt(t *testing.T) {
+	r, added, old := newMovedRegion(t)
+	empty, relic := r.nodes[0], r.nodes[1]
+	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
+	r.world.Blocked = func(from, to machine.Peer) bool { return isAdded(from) != isAdded(to) }
+	r.wipe(empty, relic)
+	relic.disk = old
+	r.start(empty, relic)
+	if r.world.RunUntil(20*time.Second, func() bool { return relic.steward != nil || empty.steward != nil }) {
+		t.Fatal("the relic has become a second directory")
+	}
+	r.world.Blocked = nil
+	r.settle()
+}
+
+func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
+	r, added, old := newMovedRegion(t)
+	empty, relic := r.nodes[0], r.nodes[1]
 	r.kill(r.nodes...)
 	r.start(empty, r.nodes[2], added[0], added[1])
 	r.await(time.Minute, "a newcomer leads", func() error {

@@ -81,7 +81,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
 	s.saved = chartFile{m: m, fs: c.FS, path: c.FS.PathJoin(c.Dir, chartsFile)}
 	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
-	s.convener = convener{Service: s, answered: map[string]bool{}}
+	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
 	saved := s.saved.load()
 	s.near.publish(amended(&chart{}, saved.Near), s.random())
