@@ -135,6 +135,11 @@ disks: that word reached the copies and not the directory. Now it reaches both, 
 
 ## Not mended
 
+- **Between rivals an epoch can go down.** With two sites, each region's lease lapses, and each in turn is truly told that the other is down. Both leave a term out, so both take
+  term 3, and neither can know how far the other raised an epoch. East then wrote a tenant under epoch 3 after West, by then down, had under 4. They never wrote at once, West's
+  writes went to the ledger, and the epoch was raised past 4 when they met. Letting one side raise further only moves the fault to runs in which the other comes second. It was found
+  by a sweep of only such faults, a few seconds apart; no ordinary seed has shown it, and the checker still calls it a violation.
+- The same sweep gave one false alarm, which we also left. After three rival takeovers the checker took a repeat for stale, though its write was in force again, because nothing had yet been written on top of it.
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that

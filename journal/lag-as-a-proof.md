@@ -41,6 +41,7 @@ The command line and the console say *unknown*. The metric is `+Inf`, which pass
 - **A region that restarts in a cut says unknown,** even with sound disks and right clocks. It cannot know that they are.
 - A question to two neighbours twice a second, and a quorum read of each shard three times a second. Two idle clusters of six nodes, side by side for
   three spells of 15 s, used 1.23, 1.27 and 1.25 s of CPU before, and 1.48, 1.49 and 1.41 s after: a quarter of a percent of a core for each node.
+  It grows with the shards. With 1,024 of them, in one spell on a busy machine, an idle node went from 6% of a core to 10%.
 
 ## Wrong guesses
 
