@@ -102,6 +102,12 @@ would have decided on a falsehood. Such an item now says `before_unknown`.
 
 The same run breaks P2, and that stays. The takeover had been lost with all the ruler's disks while the witness restarted, so nothing that was running knew of its epochs.
 
+## An epoch that nobody passed
+
+Seed 7729: East won rival takeovers, and raised a tenant to epoch 5. West took over before it had that entry, so East undid it. It was then for West to raise the tenant
+again on filing it; but East took over first, from the epoch that the undo had left. The tenant came to rest under epoch 4, below one that clients had written under.
+A shard now remembers the highest epoch of each tenant that it has undone, and its takeovers go past that.
+
 ## A directory that nobody could bring back
 
 Seed 6519, once full disks had been added to the faults: a copy of the directory was erased for being behind a restart. The leader greeted its node, but died before

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -120,6 +121,14 @@ func (c *change) retractHandover(h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
 	c.setHistory(h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
+	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(nil, max(h.Epoch, c.undoneEpoch(h.Tenant))))
+}
+
+// undoneEpoch returns the highest epoch that a tenant had here before it was undone. The ruler raises the
+// tenant past it on filing the entry, but this region may take over before that.
+func (s *source) undoneEpoch(tenant string) (epoch uint64) {
+	uvarints(s.get(s.named(tableUndoneEpochs, tenant)), &epoch)
+	return epoch
 }
 
 func (s *source) history(tenant string) []*pb.EpochChange {

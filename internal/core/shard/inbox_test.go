@@ -70,8 +70,10 @@ func (l *lone) receive(b *shardpb.Batch) *pb.Error {
 	return l.do(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: b}}).GetError()
 }
 
-func (l *lone) takeOver() {
-	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(2, l.region))}}})
+func (l *lone) takeOver() { l.takeOverIn(2) }
+
+func (l *lone) takeOverIn(term uint64) {
+	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(term, l.region))}}})
 }
 
 // twins returns shards that both know of a tenant that East owns.

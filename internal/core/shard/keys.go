@@ -16,6 +16,7 @@ type table byte
 
 const (
 	tableDictionaries table = 'd' // ID: dictionary
+	tableUndoneEpochs table = 'e' // tenant: the highest of its epochs that was undone here
 	tableHistory      table = 'h' // tenant: its latest epochs
 	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
 	tableEastLog      table = 'l' // offset: a run of Entry

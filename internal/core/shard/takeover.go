@@ -100,7 +100,8 @@ func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindo
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss}
 	for _, name := range c.tenants.names() {
 		if t := c.tenants.current(name); t.owner != c.here || wasDeposed {
-			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, ownership.NextEpoch(t.epoch+missed, c.here)))
+			epoch := ownership.NextEpoch(max(t.epoch+missed, c.undoneEpoch(name)), c.here)
+			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
 		}
 	}
 	c.append(e)

@@ -198,3 +198,16 @@ func TestCopiesUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 		t.Errorf("one copy took %d steps to undo, and the other %d", steps[0], steps[1])
 	}
 }
+
+// West's takeover is undone, and it takes over again before it hears that East has raised the tenant past that epoch.
+func TestATakeoverPassesTheEpochsThatItsRegionUndid(t *testing.T) {
+	east, west := twins(t)
+	west.takeOverIn(9)
+	east.takeOverIn(9)
+	_, undone := west.Owner("acme")
+	west.rejoin(east)
+	west.takeOverIn(10)
+	if _, epoch := west.Owner("acme"); epoch <= undone {
+		t.Fatalf("West had epoch %d before, and now has %d", undone, epoch)
+	}
+}
