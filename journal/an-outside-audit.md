@@ -70,3 +70,20 @@ Two fixes followed, so `01e2de9` had seven minutes of the same faults, closer to
 with too little lag from empty disks. `make audit` passes that rule only because it heals the link 30 ms after the wiped region has started; its records hold the same zero, 0.2 s later.
 
 A second reader compared the checker with the first audit's, and found no rule looser. The load is spread a little thinner: the 40 busy tenants are picked outright for 77% of calls, where they had 90%.
+
+## The last audit
+
+Lag was then [rebuilt](lag-as-a-proof.md), and the audit widened to 57 rules: rival takeovers, `vouch`, a wiped region that stays in its cut, a lone `DELETE`, paging, limits and gRPC.
+On `63d2b5c` every rule about lag held.
+
+*Rivals overturned `stranded`,* 32 times in the first such run. That [cannot be prevented](bugs-found-by-simulation.md#a-ruler-that-slept), so the answer now says when it is provisional. The rule was replaced
+by one that allows a revived write only after such an answer, from a ruler that then lost. Three other rules were loosened, each with a second reader: a loser's failed condition is judged by its own writes;
+a false word also covers the attempt that earned a token; and a repeat is not stale while the later epoch is built on its write.
+
+*A far write of 1 MiB timed out,* once in two tries, seconds after the cluster was created. The answer was true, `unknown`, but the rule wants a write within the limits to succeed, and it stands broken.
+A far write has under a second whatever its size, because in a cut it must be answered by then, and never be applied later. We think that a new connection needed that long to open its window, but have not shown it.
+
+| Mend | |
+|---|---|
+| More time for a larger write | Breaks the promise of one second in a cut |
+| Send the body first, for as long as the link answers, and then a small order with the expiry | Keeps both. It needs a bounded store of bodies on the far side, and longer waits on the hops inside a region. Not built |
