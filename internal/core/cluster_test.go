@@ -151,6 +151,15 @@ func (c *cluster) cut() {
 	c.Run(2500 * time.Millisecond)
 }
 
+// dropFrom loses those of a region's messages that match, until a heal.
+func (c *cluster) dropFrom(region pb.Region, matches func(topic machine.Topic, body []byte) bool) {
+	var matched bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		matched = matches(topic, body)
+	}
+	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.Site(region) && matched }
+}
+
 func (c *cluster) heal() { c.Blocked = nil }
 
 // next returns each of a region's first three nodes in turn, passing over a dead one.

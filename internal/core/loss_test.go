@@ -52,6 +52,16 @@ func TestARulerThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
 	}
 }
 
+// takeOverFromEmptyDisks kills the other region, wipes this one, and has an operator put it in charge.
+func (c *cluster) takeOverFromEmptyDisks(wiped pb.Region) {
+	c.kill(wiped.Other())
+	c.restartWith(wiped, nil)
+	c.Run(10 * time.Second)
+	c.must(wiped, vouch("region"))
+	c.must(wiped, confirmDown(wiped.Other()))
+	c.Run(10 * time.Second)
+}
+
 func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	for _, wiped := range []pb.Region{east, west} {
@@ -61,12 +71,7 @@ func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 			c.create("acme", whole)
 			kept := c.must(whole, put("acme", "a", "1", "")).GetCommit().Token
 			c.Run(10 * time.Second) // the write leaves the logs
-			c.kill(whole)
-			c.restartWith(wiped, nil)
-			c.Run(10 * time.Second)
-			c.must(wiped, vouch("region"))
-			c.must(wiped, confirmDown(whole))
-			c.Run(10 * time.Second)
+			c.takeOverFromEmptyDisks(wiped)
 
 			c.start(whole)
 			c.converge()
@@ -91,18 +96,9 @@ func TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy(t *testing.T) {
 	c.converge()
 	c.Run(10 * time.Second) // the write leaves the logs
 
-	c.kill(east)
-	c.restartWith(west, nil)
-	c.Run(10 * time.Second)
-	c.must(west, vouch("region"))
-	c.must(west, confirmDown(east))
-	c.Run(10 * time.Second)
+	c.takeOverFromEmptyDisks(west)
 
-	var hello bool
-	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
-		hello = topic == machine.TopicMirrorBeat
-	}
-	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && hello }
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirrorBeat })
 	c.start(east)
 	c.Run(10 * time.Second)
 	c.heal()

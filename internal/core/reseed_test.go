@@ -119,11 +119,7 @@ func TestAReseedAfterAnUnheardRejoinUsesNoOffsetAgain(t *testing.T) {
 	c.create("acme", east)
 	c.isolate(east)
 	c.awaitOwner("acme", west)
-	var entries bool
-	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
-		entries = topic == machine.TopicMirror
-	}
-	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && entries }
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	c.eventually("east has rejoined", func() bool { return c.tenant(east, "acme").GetOwner() == west })
 	c.isolate(east)
 	_, others := c.leaderOf(east, "acme")

@@ -115,7 +115,7 @@ func TestARetryFindsItsItemOnCopiesThatDidNotFileIt(t *testing.T) {
 }
 
 func TestRivalTakeoversEndWithOneOwnerAndHigherEpochs(t *testing.T) {
-	c := newCluster(t, func(config *core.Config) { config.Witness = "" })
+	c := newCluster(t, twoSites)
 	c.create("acme", east)
 	c.create("bolt", west)
 	c.cut()
@@ -190,12 +190,10 @@ func TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded(t *testing.T) {
 func TestARegionIsReinstatedOnlyOnceItsDirectoryAnswers(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
-	var ofDirectory bool
-	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
 		var e leasepb.Envelope
-		ofDirectory = topic == machine.TopicGrant && e.UnmarshalVT(body) == nil && e.GetPing() == nil && e.GetPong() == nil
-	}
-	c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.East && ofDirectory }
+		return topic == machine.TopicGrant && e.UnmarshalVT(body) == nil && e.GetPing() == nil && e.GetPong() == nil
+	})
 	c.awaitOwner("acme", west)
 	c.Run(30 * time.Second)
 	equal(c, "the deposed region", c.status(west).Deposed, east)
