@@ -51,6 +51,9 @@ func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string
 // place of any earlier one of that name. Only the last role takes a tenant. The secret's hash is
 // sent, never the secret.
 func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret string) error {
+	if secret == "" {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the secret is empty; to get a random one, use CreateCredential")
+	}
 	hash := sha256.Sum256([]byte(secret))
 	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}
 	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}}})

@@ -8,39 +8,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A WriteOption changes a Put, Delete or Commit.
-type WriteOption func(*pb.CommitRequest)
-
-// IfMatch writes only if the record has this ETag. In a Commit it holds for every operation;
-// to give each its own condition, set it in the operation.
-func IfMatch(etag string) WriteOption { return eachOp(func(op *pb.Op) { op.IfMatch = etag }) }
-
-// IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
-func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true }) }
-
-func eachOp(change func(*pb.Op)) WriteOption {
-	return func(r *pb.CommitRequest) {
-		ops := make([]*pb.Op, len(r.Ops))
-		for i, op := range r.Ops {
-			ops[i] = &pb.Op{Key: op.Key, Value: op.Value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
-			change(ops[i])
-		}
-		r.Ops = ops
-	}
-}
-
-// IdempotencyKey names the write, so that it is applied once even if another call or another
-// program repeats it. Without it the client picks a key for its own retries.
-func IdempotencyKey(key string) WriteOption {
-	return func(r *pb.CommitRequest) { r.IdempotencyKey = key }
-}
-
-// Epoch writes only while the tenant has this epoch, and otherwise fails with [ErrStaleEpoch].
-func Epoch(epoch uint64) WriteOption { return func(r *pb.CommitRequest) { r.Epoch = epoch } }
-
-// Both answers only once both regions have the write, so that no failover can strand it.
-func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
-
 // Put saves a JSON document.
 func (c *Client) Put(ctx context.Context, tenant, key string, document []byte, options ...WriteOption) (*pb.CommitResponse, error) {
 	if len(document) == 0 {
@@ -60,6 +27,9 @@ func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, option
 	for _, option := range options {
 		option(request)
 	}
+	if err := checkWriteOptions(request); err != nil {
+		return nil, err
+	}
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Commit{Commit: request}})
 	if err != nil {
 		return nil, err
@@ -69,17 +39,14 @@ func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, option
 	return saved, nil
 }
 
-// A ReadOption changes a Get.
-type ReadOption func(*pb.GetRequest)
-
-// After reads at or after a token, in place of the one that the client carries.
-func After(token string) ReadOption { return func(r *pb.GetRequest) { r.After = token } }
-
 // Get returns a record, or [ErrNotFound].
 func (c *Client) Get(ctx context.Context, tenant, key string, options ...ReadOption) (*pb.GetResponse, error) {
 	request := &pb.GetRequest{Tenant: tenant, Key: key}
 	for _, option := range options {
 		option(request)
+	}
+	if request.After == empty {
+		return nil, errEmpty("After")
 	}
 	response, err := c.read(ctx, tenant, request.After, func(after string) *pb.Request {
 		request.After = after

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -73,7 +74,8 @@ func tenantsFlag(command *cobra.Command, tenants *[]string) {
 }
 
 // noneEmpty refuses a flag that was given as nothing. That is a shell variable that was not set, and
-// must not turn a conditional write into a blind one, or one tenant into all.
+// must not turn a conditional write into a blind one, or one tenant into all. Likewise a --term
+// of 0, which no takeover has, must not choose the writes of every takeover.
 func noneEmpty(command *cobra.Command) (err error) {
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		values := []string{flag.Value.String()}
@@ -82,6 +84,8 @@ func noneEmpty(command *cobra.Command) (err error) {
 		}
 		if slices.Contains(values, "") {
 			err = fmt.Errorf("--%s is empty", flag.Name)
+		} else if flag.Name == "term" && flag.Value.String() == "0" {
+			err = errors.New("--term is 0, and no takeover has that term")
 		}
 	})
 	return err

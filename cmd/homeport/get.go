@@ -21,7 +21,11 @@ it the token of a write.`,
 	}
 	after := afterFlag(command)
 	return remote(command, func(s *session, args []string) error {
-		record, err := s.client.Get(s.ctx, args[0], args[1], client.After(*after))
+		var options []client.ReadOption
+		if *after != "" {
+			options = append(options, client.After(*after))
+		}
+		record, err := s.client.Get(s.ctx, args[0], args[1], options...)
 		if err == nil {
 			s.result(record, "%s", bytes.TrimSuffix(record.Value, []byte("\n")))
 		}

@@ -54,8 +54,17 @@ func writeFlags(command *cobra.Command) func() []client.WriteOption {
 	key := flags.String("idempotency-key", "", "a `name` for the write; a repeat of it writes nothing")
 	both := flags.Bool("both", false, "answer only once both regions have it, so that no failover can strand it")
 	return func() []client.WriteOption {
-		etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
-		options := []client.WriteOption{client.IfMatch(etag), client.Epoch(*epoch), client.IdempotencyKey(*key)}
+		var options []client.WriteOption
+		if flags.Changed("if-match") {
+			etag := cmp.Or(strings.Trim(*ifMatch, `"`), *ifMatch) // it may have quotes, as JSON and HTTP give it
+			options = append(options, client.IfMatch(etag))
+		}
+		if flags.Changed("epoch") {
+			options = append(options, client.Epoch(*epoch))
+		}
+		if flags.Changed("idempotency-key") {
+			options = append(options, client.IdempotencyKey(*key))
+		}
 		if *both {
 			options = append(options, client.Both())
 		}

@@ -83,7 +83,7 @@ func connect(command *cobra.Command) (*session, error) {
 		return nil, fmt.Errorf("cannot reach any node of %s: %w\nCheck that they run, and that %s has their addresses",
 			cmp.Or(flag("region"), "either region"), err, flag("cluster"))
 	}
-	token := cmp.Or(os.Getenv("HOMEPORT_TOKEN"), layout.Token)
+	token := s.bearerToken(layout)
 	if s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls}); err != nil {
 		return nil, err
 	}
@@ -91,6 +91,16 @@ func connect(command *cobra.Command) (*session, error) {
 		s.client = s.client.In(s.regions[0])
 	}
 	return s, nil
+}
+
+// bearerToken says so if HOMEPORT_TOKEN is set to nothing. Whoever meant to act with a tenant's
+// token would otherwise act as an admin, and not know it.
+func (s *session) bearerToken(layout *clusterfile.Layout) string {
+	token, set := os.LookupEnv("HOMEPORT_TOKEN")
+	if set && token == "" {
+		s.note("Warning: HOMEPORT_TOKEN is empty, so the token in the cluster's file is used.")
+	}
+	return cmp.Or(token, layout.Token)
 }
 
 // knock succeeds once any address takes a connection. The client would wait out a cluster that is

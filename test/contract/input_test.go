@@ -48,6 +48,9 @@ func (t trial) sendMalformed() {
 		"/v1/logs?cursor=x", "/v1/logs/east.0?after=-1", "/v1/audit?cursor=!"} {
 		invalid("GET "+path, "")
 	}
+	for _, path := range []string{"~", "~/records", "~/records/k"} {
+		invalid("GET "+path, "", "Homeport-After", "")
+	}
 	invalid("POST /v1/moves", `{"to": "west", "tenants": []}`)
 	invalid("POST /v1/moves", `{"to": "west", "tenants": ["bad-input", "a b"]}`)
 	invalid("POST /v1/failovers", `{"from": "west", "confirm_down": true, "dryrun": true}`)

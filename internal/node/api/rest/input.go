@@ -57,8 +57,8 @@ func (in *input) text(p *parameter) string {
 	return value
 }
 
-// condition is text that may be absent but not empty. To take an empty If-Match or Idempotency-Key
-// for none would quietly drop a guard that the caller meant to have.
+// condition is text that may be absent but not empty. To take an empty If-Match, Idempotency-Key
+// or Homeport-After for none would quietly drop a guard that the caller meant to have.
 func (in *input) condition(p *parameter) string {
 	value, given := in.lookup(p)
 	if given && value == "" {

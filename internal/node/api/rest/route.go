@@ -68,7 +68,8 @@ var (
 	waitParameter  = inQuery("wait", "How long to wait for a token or a log entry, such as `5s`. More than 30 s counts as 30 s.",
 		&huma.Schema{Type: "string", Pattern: waitPattern.String()})
 	farParameter   = inQuery("far", "Give the other region's answer, asked for over the link. It is `unavailable` during a cut.", &huma.Schema{Type: "boolean"})
-	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.", textSchema(limits.OpaqueBytes))
+	afterParameter = inHeader("Homeport-After", "Read at or after this token. Waits 1 s unless `wait` says otherwise.",
+		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.OpaqueBytes)})
 )
 
 func inPath(name, about string, schema *huma.Schema) *parameter {

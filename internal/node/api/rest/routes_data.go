@@ -91,7 +91,7 @@ func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
 
 func getTenant(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{
-		Tenant: in.text(tenantParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+		Tenant: in.text(tenantParameter), After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }
 
 func listTenants(in *input) *pb.Request {
@@ -193,7 +193,7 @@ func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
 
 func getRecord(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
-		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }
 
 func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
@@ -226,7 +226,7 @@ func listed(etag string, header []string, prefix string) bool {
 func listRecords(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_List{List: &pb.ListRequest{
 		Tenant: in.text(tenantParameter), Prefix: in.text(prefixParameter), Cursor: in.text(cursorParameter), Limit: in.limit(),
-		After: in.text(afterParameter), WaitMs: in.waitMs()}}}
+		After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }
 
 func answerRecords(w http.ResponseWriter, _ *input, response *pb.Response) {

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// empty marks an option that was given as "". In a request "" means no option at all, so the ETag
+// of a read that failed would turn a conditional write into a blind one. It is not UTF-8, so no
+// valid request has it.
+const empty = "\xff"
+
+// A WriteOption changes a Put, Delete or Commit. One that is given an empty string makes the write
+// fail with [ErrInvalid]; it is never taken for no option.
+type WriteOption func(*pb.CommitRequest)
+
+// IfMatch writes only if the record has this ETag. In a Commit it holds for every operation;
+// to give each its own condition, set it in the operation.
+func IfMatch(etag string) WriteOption {
+	return eachOp(func(op *pb.Op) { op.IfMatch = cmp.Or(etag, empty) })
+}
+
+// IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
+func IfAbsent() WriteOption { return eachOp(func(op *pb.Op) { op.IfAbsent = true }) }
+
+func eachOp(change func(*pb.Op)) WriteOption {
+	return func(r *pb.CommitRequest) {
+		ops := make([]*pb.Op, len(r.Ops))
+		for i, op := range r.Ops {
+			ops[i] = &pb.Op{Key: op.Key, Value: op.Value, IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+			change(ops[i])
+		}
+		r.Ops = ops
+	}
+}
+
+// IdempotencyKey names the write, so that it is applied once even if another call or another
+// program repeats it. Without it the client picks a key for its own retries.
+func IdempotencyKey(key string) WriteOption {
+	return func(r *pb.CommitRequest) { r.IdempotencyKey = cmp.Or(key, empty) }
+}
+
+// Epoch writes only while the tenant has this epoch, and otherwise fails with [ErrStaleEpoch].
+// No tenant has the epoch zero.
+func Epoch(epoch uint64) WriteOption {
+	// In a request zero would mean any epoch, so another that no tenant has is sent in its place.
+	return func(r *pb.CommitRequest) { r.Epoch = cmp.Or(epoch, math.MaxUint64) }
+}
+
+// Both answers only once both regions have the write, so that no failover can strand it.
+func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
+
+// A ReadOption changes a Get.
+type ReadOption func(*pb.GetRequest)
+
+// After reads at or after a token, in place of the one that the client carries. An empty token
+// makes the read fail with [ErrInvalid].
+func After(token string) ReadOption {
+	return func(r *pb.GetRequest) { r.After = cmp.Or(token, empty) }
+}
+
+func checkWriteOptions(r *pb.CommitRequest) error {
+	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == empty }) {
+		return errEmpty("IfMatch")
+	}
+	if r.IdempotencyKey == empty {
+		return errEmpty("IdempotencyKey")
+	}
+	return nil
+}
+
+func errEmpty(option string) error {
+	return pb.Errorf(pb.Code_CODE_INVALID, "the option %s is empty; give it a value or leave it out", option)
+}
