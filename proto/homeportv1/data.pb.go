@@ -1529,7 +1529,9 @@ type RoutesResponse struct {
 	Region Region                 `protobuf:"varint,1,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
 	Nodes  []*RouteNode           `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// By shard.
-	Shards        []*Route `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*Route `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The region is back from an outage and still behind, so it is better to read in the other one.
+	CatchingUp    bool `protobuf:"varint,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1585,13 @@ func (x *RoutesResponse) GetShards() []*Route {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *RoutesResponse) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
 }
 
 type RouteNode struct {
@@ -1807,11 +1816,13 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x10\n" +
 	"\x03cut\x18\v \x01(\x04R\x03cut\"\x0f\n" +
-	"\rRoutesRequest\"\x97\x01\n" +
+	"\rRoutesRequest\"\xb8\x01\n" +
 	"\x0eRoutesResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.homeport.v1.RouteNodeR\x05nodes\x12*\n" +
-	"\x06shards\x18\x03 \x03(\v2\x12.homeport.v1.RouteR\x06shards\"[\n" +
+	"\x06shards\x18\x03 \x03(\v2\x12.homeport.v1.RouteR\x06shards\x12\x1f\n" +
+	"\vcatching_up\x18\x04 \x01(\bR\n" +
+	"catchingUp\"[\n" +
 	"\tRouteNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x12\n" +

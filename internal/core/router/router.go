@@ -136,7 +136,7 @@ func (r *Router) routes() *pb.Response {
 	if atlas == nil {
 		return errStarting().Response()
 	}
-	routes := &pb.RoutesResponse{Region: r.region}
+	routes := &pb.RoutesResponse{Region: r.region, CatchingUp: r.catchingUp()}
 	for _, m := range atlas.Members {
 		routes.Nodes = append(routes.Nodes, &pb.RouteNode{Name: m.Name, Grpc: m.GRPC, Http: m.HTTP, Down: m.Down})
 	}
@@ -148,6 +148,16 @@ func (r *Router) routes() *pb.Response {
 		routes.Shards = append(routes.Shards, route)
 	}
 	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}}
+}
+
+// catchingUp reports whether a replica here withholds records that the other region can be asked for.
+func (r *Router) catchingUp() bool {
+	for s := range r.Copies {
+		if a := s.Account(); a.Regaining() || a.CatchingUp() {
+			return r.Lease.Standing().LinkUp
+		}
+	}
+	return false
 }
 
 func errStarting() *pb.Error {
