@@ -52,14 +52,16 @@ type Result struct {
 //
 // For each attempt it asks its region for a node (region.go), waits in that node's queue for the next
 // batch (timetable.go), and is sent (stream.go). If it is refused, or the node falls silent
-// (health.go), retry.go decides whether, when and where it tries again.
+// (health.go), retry.go decides whether, when and where it tries again. While no region can take
+// it, it waits in the client (waiting.go).
 type call struct {
-	cluster *cluster
-	done    func(Result)
-	encoded []byte
-	tenant  string
-	traits  traits
-	once    bool
+	cluster   *cluster
+	done      func(Result)
+	encoded   []byte
+	tenant    string
+	traits    traits
+	once      bool
+	needsLink bool // it succeeds only while the regions can reach each other
 
 	started, deadline time.Time
 	abandoned         atomic.Bool // its caller has stopped waiting
@@ -68,9 +70,11 @@ type call struct {
 	node     *node         // of the latest attempt
 	left     time.Duration // when that was sent
 	attempts int
-	misses   int       // times that it found its region unavailable, sent or not
-	unknown  bool      // some attempt may have been applied
-	earlier  *pb.Error // why the attempt before was refused
+	misses   int          // times that it found its region unavailable, sent or not
+	unknown  bool         // some attempt may have been applied
+	earlier  *pb.Error    // why the attempt before was refused
+	detoured bool         // a fence or a cut has just sent it to the other region
+	room     *waitingRoom // where it last waited
 }
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
@@ -86,7 +90,8 @@ func (c *Client) start(spec Call) *call {
 	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
-		started: now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
+		needsLink: request.GetCommit().GetBoth() || request.GetCreateTenant() != nil,
+		started:   now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
 	}
 	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
 	if k.region == nil && k.traits.roams {
@@ -158,7 +163,7 @@ func (k *call) dispatch() {
 		return
 	}
 	first, second := k.region, k.elsewhere()
-	if second != nil && k.traits.writes && k.node == nil && first.fenced(k.started) {
+	if second != nil && k.attempts == 0 && !first.suits(k) && second.suits(k) {
 		first, second = second, first
 	}
 	for _, worst := range [...]health{answering, silent} {
@@ -171,6 +176,7 @@ func (k *call) dispatch() {
 				n.enqueue(k)
 				return
 			}
+			r.noteUnreachable()
 		}
 	}
 	k.refused(k.region.whyUnreachable())
@@ -189,6 +195,12 @@ func (k *call) over() bool { return k.abandoned.Load() || k.cluster.ctx.Err() !=
 // answered takes a node's response to an attempt.
 func (k *call) answered(response *pb.Response) {
 	refusal := response.GetError()
+	if response.Unconfirmed {
+		k.region.doubtRoutes()
+	}
+	if !refusal.GetCode().Passing() {
+		k.leaveWord(true)
+	}
 	switch {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)

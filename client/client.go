@@ -19,8 +19,12 @@
 //
 // # Regions
 //
-// Calls go to the local region, and to the other while the local one is down, fenced or cut off
-// from the tenant's owner. Calls about one region, such as [Client.Nodes], never do. [Client.In]
+// Calls go to the local region, and to the other while the local one is down, frozen, fenced or cut
+// off from the tenant's owner. The client notices by itself, within about half a second. Reads come
+// back only once the local region says that it has caught up. Writes that no region can take, as
+// during a takeover, wait in the client and are sent as soon as one can.
+//
+// Calls about one region, such as [Client.Nodes], never do. [Client.In]
 // pins every call to a region.
 package client
 
@@ -62,6 +66,7 @@ type cluster struct {
 	regions [pb.West + 1]*region // nil for a region without addresses
 	tokens  tokens
 	budget  retryBudget
+	waiting waitingRooms
 
 	keyPrefix string
 	keys      atomic.Uint64
@@ -74,6 +79,7 @@ type cluster struct {
 // New returns a client without waiting for any node to answer.
 func New(config Config) (*Client, error) {
 	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-"}
+	c.waiting.rooms = map[waitReason]*waitingRoom{}
 	for name, seeds := range map[pb.Region][]string{pb.East: config.East, pb.West: config.West} {
 		if len(seeds) > 0 {
 			c.regions[name] = newRegion(c, name, seeds)
@@ -107,6 +113,7 @@ func (c *Client) In(region pb.Region) *Client { return &Client{cluster: c.cluste
 func (c *Client) Close() error {
 	c.close()
 	c.running.Wait()
+	c.waiting.sweep(time.Now())
 	for _, r := range c.regions {
 		if r != nil {
 			for _, n := range r.routes.Load().nodes {
@@ -136,6 +143,7 @@ func (c *cluster) watch() {
 		}
 		c.budget.earn(creditPerTick)
 		now := time.Now()
+		c.waiting.sweep(now)
 		for _, r := range c.regions {
 			if r != nil {
 				for _, n := range r.routes.Load().nodes {

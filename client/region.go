@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -11,19 +12,17 @@ import (
 const (
 	routesAge = 3 * time.Second
 	routesGap = 250 * time.Millisecond // between fetches, however much is in doubt
-	// fenceMemory is how long new writes avoid a region that said it was fenced.
-	fenceMemory = time.Second
 )
 
 // region knows one region's nodes and which of them hold each shard. Any node passes a request on,
 // so stale routes cost time and nothing else.
 type region struct {
-	cluster  *cluster
-	name     pb.Region
-	seeds    []string
-	routes   atomic.Pointer[routes]
-	doubted  chan struct{}
-	fencedAt atomic.Pointer[time.Time]
+	cluster *cluster
+	name    pb.Region
+	seeds   []string
+	routes  atomic.Pointer[routes]
+	doubted chan struct{}
+	state   atomic.Int32 // a condition
 }
 
 // routes is never changed once shared.
@@ -105,13 +104,6 @@ func (r *region) whyUnreachable() *pb.Error {
 	return why
 }
 
-func (r *region) noteFenced(now time.Time) { r.fencedAt.Store(&now) }
-
-func (r *region) fenced(now time.Time) bool {
-	at := r.fencedAt.Load()
-	return at != nil && now.Sub(*at) < fenceMemory
-}
-
 // doubtRoutes has the routes fetched again soon.
 func (r *region) doubtRoutes() {
 	select {
@@ -120,19 +112,12 @@ func (r *region) doubtRoutes() {
 	}
 }
 
-func (r *region) followRoutes() {
-	ctx, view := r.cluster.ctx, &Client{cluster: r.cluster, pin: r.name}
-	request := &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}
-	for ctx.Err() == nil {
-		if result, err := view.do(ctx, Call{Request: request}); err == nil {
-			r.adopt(result.Response.GetRoutes())
-		}
-		sleep(ctx, routesGap)
-		select {
-		case <-ctx.Done():
-		case <-r.doubted:
-		case <-time.After(routesAge):
-		}
+// awaitDoubt returns once the routes are in doubt, or old.
+func (r *region) awaitDoubt(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-r.doubted:
+	case <-time.After(routesAge):
 	}
 }
 

@@ -47,6 +47,11 @@ func (k *call) refused(refusal *pb.Error) {
 		refusal = k.earlier // a node may hold an attempt for a second before it says the same again
 	}
 	k.earlier = refusal
+	if k.mustWait(refusal.Code) {
+		k.leaveWord(false)
+		k.cluster.waiting.park(k)
+		return
+	}
 	pause, again := k.plan(refusal.Code, now)
 	// An attempt that the deadline cuts short would only replace a refusal that says why with one that does not.
 	if !again || now.Add(pause+lastChance).After(k.deadline) {
@@ -54,6 +59,18 @@ func (k *call) refused(refusal *pb.Error) {
 		return
 	}
 	time.AfterFunc(pause, k.dispatch)
+}
+
+// mustWait reports whether a fence or a cut has stopped the call, and the other region is no way
+// around it: the call may not go there, that region is unfit, or it has just refused in the same way.
+func (k *call) mustWait(code pb.Code) bool {
+	if !k.traits.patient || code != pb.Code_CODE_FENCED && code != pb.Code_CODE_OWNER_UNREACHABLE {
+		return false
+	}
+	k.region.doubtRoutes()
+	other := k.elsewhere()
+	k.detoured = !k.detoured && other != nil && other.condition() != unfit
+	return !k.detoured
 }
 
 const (
@@ -85,14 +102,11 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 			other = nil
 		}
 	case pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE:
-		if code == pb.Code_CODE_FENCED {
-			k.region.noteFenced(now)
-		}
 		if !k.traits.patient && (other == nil || k.attempts > 1) {
 			return 0, false
 		}
 	}
-	if other != nil {
+	if other != nil && (other.condition() != unfit || k.region.condition() == unfit || !k.traits.patient) {
 		k.region = other
 	}
 	return jitter(pause), true

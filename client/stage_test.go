@@ -24,6 +24,8 @@ type actor struct {
 	stop    func()
 	routes  *pb.RoutesResponse
 	frozen  atomic.Bool // nothing that it writes arrives
+	// What its answers about routes say of its region.
+	catchingUp, leaseless atomic.Bool
 
 	mu      sync.Mutex
 	script  func(*pb.Request) *pb.Response
@@ -62,7 +64,8 @@ func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response
 	defer a.mu.Unlock()
 	a.batches++
 	for _, request := range requests {
-		response := &pb.Response{Body: &pb.Response_Routes{Routes: a.routes}}
+		routes := &pb.RoutesResponse{Nodes: a.routes.Nodes, Shards: a.routes.Shards, CatchingUp: a.catchingUp.Load()}
+		response := &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: a.leaseless.Load()}
 		if request.GetRoutes() == nil {
 			a.seen = append(a.seen, request)
 			response = a.script(request)

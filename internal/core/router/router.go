@@ -147,7 +147,7 @@ func (r *Router) routes() *pb.Response {
 		}
 		routes.Shards = append(routes.Shards, route)
 	}
-	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}}
+	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.unconfirmed()}
 }
 
 // catchingUp reports whether a replica here withholds records that the other region can be asked for.

@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// awaitRegion repeats a request until the region answers it at the first attempt.
+func awaitRegion(t *testing.T, c *client.Client, request *pb.Request, want pb.Region) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		result := send(c, client.Call{Request: request})
+		if result.Err == nil && result.Region == want && result.Attempts == 1 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%v never went straight to %v: %v", request, want, result)
+		}
+	}
+}
+
+func TestReadsStayAwayFromARegionUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	east, west := stage(t, echo), stage(t, echo)
+	c := connect(t, east, west)
+	for _, a := range east {
+		a.catchingUp.Store(true)
+	}
+	awaitRegion(t, c, read("k"), pb.West)
+	if result := send(c, client.Call{Request: write()}); result.Region != pb.East {
+		t.Errorf("a write left a region that can take it: %v", result)
+	}
+	for _, a := range east {
+		a.catchingUp.Store(false)
+	}
+	awaitRegion(t, c, read("k"), pb.East)
+}
+
+func TestCallsStayAwayFromARegionWithoutALease(t *testing.T) {
+	t.Parallel()
+	east, west := stage(t, echo), stage(t, echo)
+	c := connect(t, east, west)
+	for _, a := range east {
+		a.leaseless.Store(true)
+	}
+	awaitRegion(t, c, write(), pb.West)
+	awaitRegion(t, c, read("k"), pb.West)
+
+	// With no better place to go, a call stays at home.
+	for _, a := range west {
+		a.leaseless.Store(true)
+	}
+	awaitRegion(t, c, read("k"), pb.East)
+}
+
+func TestWritesThatWaitForATakeoverDoNotKeepAsking(t *testing.T) {
+	t.Parallel()
+	const writes, scouts = 2000, 20
+	east, west := stage(t, echo), stage(t, echo)
+	c := connect(t, east, west)
+	var refusals atomic.Int64
+	var takenOver atomic.Bool
+	scouted := make(chan struct{})
+	for i := range east {
+		east[i].stop()
+		west[i].play(func(r *pb.Request) *pb.Response {
+			if takenOver.Load() || r.GetCommit() == nil {
+				return echo(r)
+			}
+			if refusals.Add(1) == writes+scouts {
+				close(scouted)
+			}
+			return refusing(pb.Code_CODE_OWNER_UNREACHABLE)(r)
+		})
+	}
+	awaitRegion(t, c, read("k"), pb.West)
+
+	var wait sync.WaitGroup
+	wait.Add(writes)
+	began := time.Now()
+	for range writes {
+		c.Send(client.Call{Request: write(), Timeout: time.Minute, Done: func(r client.Result) {
+			defer wait.Done()
+			if r.Err != nil {
+				t.Errorf("a write that waited ended as %v", r)
+			}
+		}})
+	}
+	<-scouted
+	time.Sleep(time.Second)
+	takenOver.Store(true)
+	// A slow machine only lengthens the fault, and with it the allowance for scouts.
+	if asked, allowed := refusals.Load(), writes+20*int64(time.Since(began).Seconds()+1); asked > allowed {
+		t.Errorf("%d writes were refused %d times", writes, asked)
+	}
+	wait.Wait()
+}
+
+func TestAWaitingWriteEndsWithItsRefusal(t *testing.T) {
+	t.Parallel()
+	east := stage(t, refusing(pb.Code_CODE_FENCED))
+	c := connect(t, east, nil)
+	result := send(c, client.Call{Request: write(), Timeout: time.Second})
+	if result.Err.GetCode() != pb.Code_CODE_FENCED {
+		t.Errorf("a write that ran out of time gave %v", result)
+	}
+
+	ended := make(chan client.Result, 1)
+	seen(east...)
+	c.Send(client.Call{Request: write(), Timeout: time.Hour, Done: func(r client.Result) { ended <- r }})
+	for len(seen(east...)) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	c.Close()
+	if result := <-ended; result.Err == nil {
+		t.Errorf("a write that was waiting at Close gave %v", result)
+	}
+}
