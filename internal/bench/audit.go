@@ -76,7 +76,7 @@ func (r *run) await(ctx context.Context, what string, done func() bool) error {
 }
 
 func (r *run) atRest(region pb.Region) bool {
-	s := r.regions[region].status.Load()
+	s := r.statuses[region].Load()
 	return s.GetState() == "serving" && s.Deposed == 0 && s.ShardsSilent == 0 && s.Link.GetUp() && s.Link.BacklogEvents == 0
 }
 

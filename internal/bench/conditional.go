@@ -33,7 +33,7 @@ func (p *pacer) startConditional(op operation) {
 
 	rd := &read{operation: op}
 	rd.then = func(seen *oracle.Sight, etag string) {
-		c.write.If, c.etag, c.region = seen, etag, rd.region
+		c.write.If, c.etag = seen, etag
 		c.proceed()
 	}
 	op.tenant.mu.Lock()

@@ -11,7 +11,6 @@ import (
 
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // direct carries out the workload's events on time. At the end, or when interrupted, it undoes the
@@ -74,14 +73,6 @@ func (r *run) announce(e workload.Event) int {
 
 func (r *run) inflict(e workload.Event) error {
 	r.announce(e)
-	region, _ := pb.ParseRegion(e.Region)
-	switch w := &r.regions[region]; e.Do {
-	case workload.KillRegion, workload.PauseRegion:
-		w.stopped.Store(true)
-		w.down.Store(true)
-	case workload.StartRegion, workload.ResumeRegion, workload.StartNode, workload.ResumeNode:
-		w.stopped.Store(false)
-	}
 	if err := r.Inflict(e); err != nil {
 		return fmt.Errorf("%v: %w", e, err)
 	}

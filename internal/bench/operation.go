@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/client"
@@ -8,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// answerTimeout is how long a buyer waits on one region, the client's retries included.
+// answerTimeout is how long a buyer waits, the client's retries included.
 const answerTimeout = 5 * time.Second
 
 // operation is what reads and writes have in common.
@@ -19,26 +20,20 @@ type operation struct {
 	region   pb.Region
 	// bystander marks a tenant that is not hot in a phase that has some.
 	bystander bool
-	// moved says that its first region went down, and it was sent again to the other.
-	moved bool
 }
 
 func (o *operation) far() bool { return o.region != o.tenant.owner() }
 
-// send hands a request to the target. A hopeless one, which the promises say will be refused, is
-// sent only once: a buyer who is told that the link is down does not keep asking.
-func (o *operation) send(request *pb.Request, hopeless bool, done func(client.Result)) {
+// send hands a request to the target, with the buyer's region as the one to prefer. Going around a
+// region that fails is the client's business: the generator does not know of any fault.
+func (o *operation) send(request *pb.Request, done func(client.Result)) {
 	o.run.unanswered.Add(1)
-	o.run.Target.Send(client.Call{Request: request, Prefer: o.region, Pinned: true, Once: hopeless, Timeout: answerTimeout, Done: done})
+	o.run.Target.Send(client.Call{Request: request, Prefer: o.region, Timeout: answerTimeout, Done: done})
 }
 
-// moveOn turns to the other region if the operation failed because its own is down.
-func (o *operation) moveOn(refusal *pb.Error) bool {
-	if o.moved || !refusal.Code.Passing() || o.run.avoidDown(o.region) == o.region {
-		return false
-	}
-	o.region, o.moved = o.region.Other(), true
-	return true
+// answeredIn returns the region that answered. A target that has only one way to go does not say.
+func (o *operation) answeredIn(result client.Result) pb.Region {
+	return cmp.Or(result.Region, o.region)
 }
 
 // refuse records the operation's last refusal. Most cost only time, but nothing that the generator

@@ -48,7 +48,7 @@ func (r *run) order(ctx context.Context, e workload.Event, index int) {
 
 func (r *run) failOver(ctx context.Context, e *results.Event) error {
 	from, _ := pb.ParseRegion(e.From)
-	if r.regions[from.Other()].status.Load().GetDeposed() == from {
+	if r.statuses[from.Other()].Load().GetDeposed() == from {
 		return nil // the cluster did it by itself
 	}
 	failover := &pb.FailoverRequest{From: from, ConfirmDown: r.TwoSites}
@@ -57,7 +57,7 @@ func (r *run) failOver(ctx context.Context, e *results.Event) error {
 
 func (r *run) move(ctx context.Context, e *results.Event) error {
 	to, _ := pb.ParseRegion(e.To)
-	if s := r.regions[to.Other()].status.Load(); s.GetDeposed() == to || !s.GetLink().GetUp() {
+	if s := r.statuses[to.Other()].Load(); s.GetDeposed() == to || !s.GetLink().GetUp() {
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s is deposed or out of reach", e.To)
 	}
 	away, others, err := r.ownedBy(ctx, to.Other())

@@ -133,11 +133,10 @@ func (p *pacer) start(intended time.Duration) {
 }
 
 func (p *pacer) regionFor(t *tenant, remoteShare float64) pb.Region {
-	region := t.owner()
 	if p.random.Float64() < remoteShare {
-		region = region.Other()
+		return t.owner().Other()
 	}
-	return p.avoidDown(region)
+	return t.owner()
 }
 
 // drawKey returns a live key by popularity. The tenant's lock is held.

@@ -62,7 +62,7 @@ func (r *run) pulse(ctx, over context.Context, t *tenant, to pb.Region, pauses c
 		r.compose(t, w, "", random)
 		s := &sending{operation: operation{run: r, tenant: t, intended: r.now(), region: to.Other()}, write: w}
 		answered := make(chan *pb.CommitResponse, 1)
-		s.send(w.request, false, func(result client.Result) {
+		s.send(w.request, func(result client.Result) {
 			s.answered(result)
 			answered <- result.Response.GetCommit()
 		})

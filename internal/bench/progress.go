@@ -19,7 +19,7 @@ func (r *run) say(format string, args ...any) {
 
 func (r *run) describeRegions() string {
 	describe := func(region pb.Region) string {
-		s := r.regions[region].status.Load()
+		s := r.statuses[region].Load()
 		switch {
 		case s == nil:
 			return region.Name() + " silent"

@@ -35,11 +35,10 @@ func (rd *read) dispatch() {
 	if rd.limit > 0 {
 		prefix, _, _ := oracle.Group(rd.key, rd.limit)
 		list := &pb.ListRequest{Tenant: rd.tenant.name, Prefix: prefix, Limit: uint32(rd.limit)}
-		rd.send(&pb.Request{Body: &pb.Request_List{List: list}}, false, rd.answered)
+		rd.send(&pb.Request{Body: &pb.Request_List{List: list}}, rd.answered)
 		return
 	}
-	hopeless := rd.series() == results.FarTokenRead && rd.run.regions[rd.region].behind.Load()
-	rd.send(getRequest(rd.tenant, rd.key, rd.after.text), hopeless, rd.answered)
+	rd.send(getRequest(rd.tenant, rd.key, rd.after.text), rd.answered)
 }
 
 // getRequest makes a get in one allocation, and its key in another.
@@ -67,6 +66,9 @@ func (rd *read) series() results.Series {
 
 func (rd *read) answered(result client.Result) {
 	defer rd.run.unanswered.Add(-1)
+	if result.Attempts == 1 {
+		rd.region = rd.answeredIn(result)
+	}
 	switch refusal := result.Err; {
 	case rd.limit > 0 && refusal == nil:
 		rd.record(results.List, served, "")
@@ -77,8 +79,6 @@ func (rd *read) answered(result client.Result) {
 	case rd.limit == 0 && refusal.Code == pb.Code_CODE_NOT_FOUND:
 		rd.record(rd.series(), notFound, "")
 		rd.checkGet(result)
-	case rd.moveOn(refusal):
-		rd.dispatch()
 	default:
 		rd.refuse(rd.series(), refusal)
 		if refusal.Code == pb.Code_CODE_STRANDED {

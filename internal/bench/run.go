@@ -66,7 +66,7 @@ type run struct {
 	zero    time.Time // the start of the first phase
 
 	recorder *recorder
-	regions  [pb.West + 1]regionWatch
+	statuses [pb.West + 1]atomic.Pointer[pb.StatusResponse] // nil while a region does not answer
 	// fresh hands new acknowledgements to whichever lag probe is idle.
 	fresh      chan freshWrite
 	unanswered atomic.Int64

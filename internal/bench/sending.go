@@ -21,14 +21,14 @@ type sending struct {
 
 func (s *sending) dispatch() {
 	s.sentFar = s.far()
-	s.send(s.write.request, s.sentFar && s.run.regions[s.region].parted.Load(), s.answered)
+	s.send(s.write.request, s.answered)
 }
 
 func (s *sending) answered(result client.Result) {
 	defer s.run.unanswered.Add(-1)
 	w, refusal := s.write, result.Err
 	if refusal == nil {
-		s.acknowledged(result.Response.GetCommit(), result.Attempts > 1)
+		s.acknowledged(result)
 		return
 	}
 	series := results.Write
@@ -44,10 +44,6 @@ func (s *sending) answered(result client.Result) {
 		return
 	}
 	s.inDoubt = s.inDoubt || refusal.OutcomeUnknown
-	if s.timed && s.moveOn(refusal) {
-		s.dispatch()
-		return
-	}
 	mayPass := refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL
 	if s.timed {
 		s.refuse(series, refusal)
@@ -71,19 +67,18 @@ func (s *sending) settleLater() {
 	r.unanswered.Add(1)
 	time.AfterFunc(min(max((r.now()-s.intended)/4, 100*time.Millisecond), 5*time.Second), func() {
 		defer r.unanswered.Add(-1)
-		s.region = r.avoidDown(s.tenant.owner())
-		s.send(s.write.request, true, s.answered)
+		s.region = s.tenant.owner()
+		s.send(s.write.request, s.answered)
 	})
 }
 
-func (s *sending) acknowledged(ack *pb.CommitResponse, retried bool) {
-	t, w := s.tenant, s.write
+func (s *sending) acknowledged(result client.Result) {
+	t, w, ack := s.tenant, s.write, result.Response.GetCommit()
 	written := token{text: ack.GetToken(), at: oracle.Position{Epoch: ack.GetEpoch(), Seq: ack.GetSeq()}, key: w.Keys[0]}
 	t.learnEpoch(written.at.Epoch)
 	switch {
 	case !s.timed:
-	// A far write that is retried through a takeover ends up at the owner, but that is not why it waited.
-	case s.region != ownerOf(written.at.Epoch) || s.sentFar && retried:
+	case s.wentFar(result, ownerOf(written.at.Epoch)):
 		s.record(results.FarWrite, served, "")
 	default:
 		s.record(results.Write, served, "")
@@ -96,6 +91,16 @@ func (s *sending) acknowledged(ack *pb.CommitResponse, retried bool) {
 			t.latest = written
 		}
 	})
+}
+
+// wentFar reports whether the write had to reach, or wait for, a region other than its buyer's. A
+// buyer in the owner's region who is sent around a dead machine has made an ordinary write, however
+// slow. So has one whose own region is down, if the client went straight to the new owner.
+func (s *sending) wentFar(result client.Result, owner pb.Region) bool {
+	if result.Attempts > 1 {
+		return s.sentFar || s.region != owner
+	}
+	return s.region != owner && s.answeredIn(result) != owner
 }
 
 // end notes the sending's outcome under the tenant's lock, and ends the write or repeats it.

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/bench/results"
@@ -12,57 +11,17 @@ import (
 const (
 	statusGap     = 200 * time.Millisecond
 	statusTimeout = time.Second
-	// downAfter is how long a region must fail to serve before its buyers leave. Losing one machine
-	// must not send them away.
-	downAfter = 2500 * time.Millisecond
 )
 
-// regionWatch is what the generator knows of a region.
-type regionWatch struct {
-	status atomic.Pointer[pb.StatusResponse] // nil while it does not answer
-	// down sends its buyers to the other region.
-	down atomic.Bool
-	// stopped says that this generator killed or paused it, and has not undone that.
-	stopped atomic.Bool
-	// parted says that it cannot forward writes to the other region.
-	parted atomic.Bool
-	// behind says that it lags by longer than a read with a token waits.
-	behind atomic.Bool
-}
-
-// avoidDown returns the region that a buyer of the given one goes to.
-func (r *run) avoidDown(region pb.Region) pb.Region {
-	if r.regions[region].down.Load() && !r.regions[region.Other()].down.Load() {
-		return region.Other()
-	}
-	return region
-}
-
-// watch follows a region's status.
+// watch follows a region's status, for the report and the operator's orders. Buyers never look at it.
 func (r *run) watch(ctx context.Context, region pb.Region) {
-	w := &r.regions[region]
 	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
-	served := r.now()
 	for due := r.now(); r.sleepUntil(ctx, due); due = max(due+statusGap, r.now()) {
 		status := r.ask(ctx, region, statusTimeout, request).Response.GetStatus()
 		if ctx.Err() != nil {
 			return
 		}
-		w.status.Store(status)
-		other := r.regions[region.Other()].status.Load()
-		switch {
-		case w.stopped.Load() || status.GetDeposed() == region || other.GetDeposed() == region:
-			w.down.Store(true)
-		case status.GetState() == "serving":
-			served = r.now()
-			w.down.Store(false)
-		case r.now()-served > downAfter:
-			w.down.Store(true)
-		}
-		if status != nil {
-			w.parted.Store(!status.Link.GetUp() && !alone(status))
-			w.behind.Store(!status.Link.GetUp() || status.Link.GetLagSeconds() > 1)
-		}
+		r.statuses[region].Store(status)
 		if r.Part == 0 {
 			r.keep(region, status)
 		}

@@ -134,6 +134,6 @@ func (w *write) launch(op operation) {
 }
 
 func (w *write) repeat(op operation) {
-	op.region, op.moved = op.run.avoidDown(w.repeatIn), false
+	op.region = w.repeatIn
 	(&sending{operation: op, write: w}).dispatch()
 }

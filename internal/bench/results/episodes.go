@@ -31,7 +31,9 @@ type Takeover struct {
 	ReturnedAtS    float64 `json:"returned_at_s"`
 	// LedgerAfterS is from the return until the region was reinstated, which needs both ledgers whole.
 	LedgerAfterS float64 `json:"ledger_complete_after_s"`
-	// UnloadedSeconds is how much of that came after the last phase.
+	// CaughtUpAfterS is from the return until it was reinstated and the lag of both regions was normal.
+	CaughtUpAfterS float64 `json:"lag_normal_after_s"`
+	// UnloadedSeconds is how much of the time to complete the ledger came after the last phase.
 	UnloadedSeconds float64 `json:"unloaded_seconds,omitempty"`
 }
 
@@ -56,13 +58,15 @@ func (r *Raw) drains() []Drain {
 		if !found || !healed {
 			return drains
 		}
-		caughtUp, ended := r.first(up, func(a, b Status) bool { return !a.behind() && !b.behind() })
+		caughtUp, ended := r.first(up, neitherBehind)
 		if !slices.ContainsFunc(r.statusesBetween(down, up), func(s Status) bool { return s.Deposed != "" }) {
 			drains = append(drains, r.drain(down, up, caughtUp, ended))
 		}
 		from = caughtUp
 	}
 }
+
+func neitherBehind(a, b Status) bool { return !a.behind() && !b.behind() }
 
 func (r *Raw) drain(down, up, caughtUp float64, ended bool) Drain {
 	d := Drain{HealedAtS: r.lastEvent(down, up, workload.Event.Rejoins, up), Seconds: never}
@@ -92,7 +96,7 @@ func (r *Raw) takeovers() []Takeover {
 			return takeovers
 		}
 		decided := later[i]
-		t := Takeover{From: decided.Deposed, DiedAtS: r.death(later[:i], decided), WritableAfterS: never, ReturnedAtS: never, LedgerAfterS: never}
+		t := Takeover{From: decided.Deposed, DiedAtS: r.death(later[:i], decided), WritableAfterS: never, ReturnedAtS: never, LedgerAfterS: never, CaughtUpAfterS: never}
 		reinstated, ended := r.first(decided.At, func(a, b Status) bool {
 			return a.State == "serving" && b.State == "serving" && a.Deposed == "" && b.Deposed == ""
 		})
@@ -104,6 +108,9 @@ func (r *Raw) takeovers() []Takeover {
 		}
 		if ended {
 			t.LedgerAfterS, t.UnloadedSeconds = reinstated-t.ReturnedAtS, r.unloaded(t.ReturnedAtS, reinstated)
+		}
+		if caughtUp, ok := r.first(reinstated, neitherBehind); ok {
+			t.CaughtUpAfterS = caughtUp - t.ReturnedAtS
 		}
 		takeovers, from = append(takeovers, t), reinstated
 	}

@@ -20,8 +20,8 @@ func (r *Report) Summarize(w io.Writer) {
 			d.HealedAtS, d.Backlog, seconds(d.Seconds), unloaded(d.UnloadedSeconds), d.EventsPerS, d.WriteMs.P99, d.ReadMs.P99)
 	}
 	for _, t := range r.Takeovers {
-		fmt.Fprintf(w, "At %.0f s %s was lost. Time until all its tenants were writable: %s; from its return until the ledger was complete: %s%s.\n",
-			t.DiedAtS, t.From, seconds(t.WritableAfterS), seconds(t.LedgerAfterS), unloaded(t.UnloadedSeconds))
+		fmt.Fprintf(w, "At %.0f s %s was lost. Time until all its tenants were writable: %s; from its return until the ledger was complete: %s%s; until lag was normal: %s.\n",
+			t.DiedAtS, t.From, seconds(t.WritableAfterS), seconds(t.LedgerAfterS), unloaded(t.UnloadedSeconds), seconds(t.CaughtUpAfterS))
 	}
 	for _, o := range r.Orders {
 		o.summarize(w)
