@@ -100,6 +100,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 		if from == g.leader && m.GetTerm() > g.term() {
 			g.forgetLeader() // it would not be asking if it still led
 		}
+		g.checkLeader() // Raft refuses the vote while this replica knows a leader
 		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
 			return false
 		}

@@ -16,7 +16,7 @@ func (g *Group) report() *replicapb.Report {
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
-		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading,
+		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Elected: g.lead != nil,
 	}
 }
 
@@ -35,6 +35,19 @@ func (g *Group) poll(p *peer) {
 	if g.host.now >= g.nextPoll {
 		g.nextPoll = g.host.now + pollEvery
 		g.ask(p)
+	}
+}
+
+// checkLeader asks the node that this replica follows whether it still leads. It must be called
+// whenever another node is refused for that leader's sake.
+//
+// An idle leader sends nothing, so a follower believes in it for as long as its node is up, and learns
+// of a successor only from the successor's messages. Suppose that the group drops c, then b takes over
+// from a, and then the group wants c back. b sends c nothing but the offer of a snapshot, which c
+// refuses because it follows a. Without this question it would refuse for ever.
+func (g *Group) checkLeader() {
+	if g.leader != nil {
+		g.poll(g.leader)
 	}
 }
 
@@ -79,8 +92,8 @@ func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
 		g.hearReport(from, r)
 	case r.Leading && r.Echo == g.nonce && r.Era.GetNumber() == g.era():
 		g.hearLeader(r)
-	case from == g.leader && (r.Suspect || r.Ask && r.Term >= g.term()):
-		g.forgetLeader() // a leader asks for no reports
+	case from == g.leader && (r.Suspect || !r.Elected && r.Term >= g.term()):
+		g.forgetLeader()
 	}
 	if !g.erasing {
 		g.compare()

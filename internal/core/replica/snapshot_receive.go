@@ -54,7 +54,9 @@ func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
 		return replicapb.Reply_REFUSED
 	case o.Seed && g.votesUnderAnother(from):
-		// The group has moved here, and the sender and its quorum are back from disks older than that.
+		// Either the group has moved here, and the sender and its quorum are back from disks older
+		// than that; or this replica is the one that is out of date.
+		g.checkLeader()
 		return replicapb.Reply_REFUSED
 	case o.Seed && g.seededIn != o.Term:
 		return replicapb.Reply_MORE

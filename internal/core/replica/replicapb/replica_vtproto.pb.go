@@ -137,6 +137,7 @@ func (m *Report) CloneVT() *Report {
 	r.Suspect = m.Suspect
 	r.Sound = m.Sound
 	r.Leading = m.Leading
+	r.Elected = m.Elected
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Roster, len(rhs))
 		for k, v := range rhs {
@@ -603,6 +604,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Elected {
+		i--
+		if m.Elected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.PendingLineage) > 0 {
 		for iNdEx := len(m.PendingLineage) - 1; iNdEx >= 0; iNdEx-- {
@@ -1326,6 +1339,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.PendingLineage) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingLineage)*4)) + len(m.PendingLineage)*4
+	}
+	if m.Elected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2599,6 +2615,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingLineage", wireType)
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Elected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Elected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
