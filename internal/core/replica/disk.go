@@ -62,7 +62,7 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 		return nil, errors.Join(err, h.store.db.Close())
 	}
 	var logs map[GroupID]*raftLog
-	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Log()); err != nil {
+	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log()); err != nil {
 		return nil, errors.Join(err, h.store.db.Close())
 	}
 	return h.pair(logs, states), nil

@@ -14,7 +14,7 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 4
+const diskFormat = 5
 
 // What the data folder holds.
 const (

@@ -22,13 +22,20 @@ import (
 //
 //	checksum (8) | length (4) | kind, group, fields...
 //
-// The checksum is seeded with the segment's number. So a retired segment's file can be written over
-// under a new number, which spares each sync the file system's own journal, and what is left of its
-// old records reads as the end. A process never appends to a segment that an earlier one began.
+// A retired segment's file is written over under a new number, which spares each sync the file
+// system's own journal. What is left of its old contents must then read as the end of the log, and
+// those contents include bytes that tenants chose. So the checksums are seeded with a random salt,
+// which is drawn anew for each segment and never leaves this disk. Were the seed predictable, a tenant
+// could fill a document with records for a future segment, and a restart would replay one as soon as
+// the log happened to end where it begins.
+//
+// The first record holds the salt, and so is seeded with the segment's number instead. No payload can
+// lie at the start of a file. A process never appends to a segment that an earlier one began.
 type logStore struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes uint32
+	random       func() uint64
 
 	segments []*segment // oldest first, numbered without gaps
 	waiting  []write    // for the next sync
@@ -41,7 +48,7 @@ type logStore struct {
 
 // Kinds of record.
 const (
-	recordStart = 1 // opens a segment; it holds the length of the one before
+	recordStart = 1 // opens a segment; it holds the length of the one before, and the salt
 	recordEntry = 2 // replaces any entries from its index on, unless it is the one already there
 	recordHead  = 3 // also drops the entries up to its base
 	recordClear = 4 // drops all the group's entries
@@ -57,9 +64,18 @@ const (
 type segment struct {
 	number uint32
 	size   uint32
+	salt   uint64
 	// Only a sync sets these.
 	file   vfs.File
 	length int64
+}
+
+// seedAt returns the seed of the checksum of the record at an offset.
+func (s *segment) seedAt(offset uint32) uint64 {
+	if offset == 0 {
+		return uint64(s.number)
+	}
+	return s.salt
 }
 
 // location is where a record is.
@@ -101,7 +117,7 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 
 	record := w.data[start:]
 	binary.LittleEndian.PutUint32(record[8:], uint32(len(record)-recordHeader))
-	binary.LittleEndian.PutUint64(record, xxh3.HashSeed(record[8:], uint64(last.number)))
+	binary.LittleEndian.PutUint64(record, xxh3.HashSeed(record[8:], last.seedAt(last.size)))
 	at := location{last.number, last.size, uint32(len(record))}
 	last.size += at.size
 	s.fresh += len(record)
@@ -109,19 +125,19 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 }
 
 func (s *logStore) startSegment(after *segment) *segment {
-	next := &segment{number: after.number + 1}
+	next := &segment{number: after.number + 1, salt: s.random()}
 	s.segments = append(s.segments, next)
-	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size)) })
+	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size), next.salt) })
 	return next
 }
 
 // openRecord returns the body of the record that data starts with, or nil if there is none intact.
-func openRecord(data []byte, segment uint32) []byte {
+func openRecord(data []byte, seed uint64) []byte {
 	if len(data) < recordHeader {
 		return nil
 	}
 	end := recordHeader + int(binary.LittleEndian.Uint32(data[8:]))
-	if end == recordHeader || end > len(data) || binary.LittleEndian.Uint64(data) != xxh3.HashSeed(data[8:end], uint64(segment)) {
+	if end == recordHeader || end > len(data) || binary.LittleEndian.Uint64(data) != xxh3.HashSeed(data[8:end], seed) {
 		return nil
 	}
 	return data[recordHeader:end]
@@ -132,12 +148,12 @@ func (s *logStore) readable(at location) bool {
 }
 
 func (s *logStore) readEntry(at location) (*raftpb.Entry, error) {
-	data := make([]byte, at.size)
-	_, err := s.segments[at.segment-s.segments[0].number].file.ReadAt(data, int64(at.offset))
+	seg, data := s.segments[at.segment-s.segments[0].number], make([]byte, at.size)
+	_, err := seg.file.ReadAt(data, int64(at.offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	d := decoder{rest: openRecord(data, at.segment)}
+	d := decoder{rest: openRecord(data, seg.salt)}
 	_, _ = d.number(), d.number() // the kind and the group
 	if e := d.entry(d.number()); !d.bad {
 		return e, nil

@@ -28,8 +28,8 @@ type replay struct {
 // openLogStore reads the log up to its first record that is not intact. After a crash that is the
 // torn end of a write that nobody was told of. If it is damage instead, what remains is an old disk:
 // every copy starts as if that were so, and the other voters make it up.
-func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes}
+func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, random: random}
 	r := &replay{store: s, logs: map[GroupID]*raftLog{}, first: map[GroupID]uint64{}}
 	numbers, err := s.list()
 	if err != nil {
@@ -84,26 +84,27 @@ func (r *replay) readSegment(number uint32) (follows bool, err error) {
 		return false, err
 	}
 	data, err := readAndSync(file)
-	if err != nil || !s.continuedBy(number, data) {
+	salt, follows := s.continuedBy(number, data)
+	if err != nil || !follows {
 		return false, errors.Join(err, file.Close())
 	}
-	seg := &segment{number: number, file: file}
+	seg := &segment{number: number, salt: salt, file: file}
 	s.segments = append(s.segments, seg)
-	for body := openRecord(data, number); body != nil; body = openRecord(data[seg.size:], number) {
+	for body := openRecord(data, seg.seedAt(0)); body != nil; body = openRecord(data[seg.size:], salt) {
 		at := location{number, seg.size, uint32(recordHeader + len(body))}
 		if !r.apply(body, at) {
 			return false, fmt.Errorf("%w: %s has a record at byte %d that makes no sense", errDamaged, s.path(number), at.offset)
 		}
 		seg.size += at.size
 	}
-	r.broken = intactLater(data[seg.size:], number)
+	r.broken = intactLater(data[seg.size:], salt)
 	return true, nil
 }
 
 // intactLater steps over bad records by their lengths, looking for a good one. A write that was
 // merely cut short has none after it.
-func intactLater(data []byte, segment uint32) bool {
-	for len(data) >= recordHeader && openRecord(data, segment) == nil {
+func intactLater(data []byte, salt uint64) bool {
+	for len(data) >= recordHeader && openRecord(data, salt) == nil {
 		data = data[min(len(data), recordHeader+int(binary.LittleEndian.Uint32(data[8:]))):]
 	}
 	return len(data) >= recordHeader
@@ -122,17 +123,19 @@ func readAndSync(file vfs.File) ([]byte, error) {
 	return data, file.SyncData()
 }
 
-func (s *logStore) continuedBy(number uint32, data []byte) bool {
-	d := decoder{rest: openRecord(data, number)}
-	kind, _, sizeBefore := d.number(), d.number(), d.number()
+// continuedBy reads a segment's first record. It returns the segment's salt, and whether the segment
+// begins where those that have been read end.
+func (s *logStore) continuedBy(number uint32, data []byte) (salt uint64, follows bool) {
+	d := decoder{rest: openRecord(data, uint64(number))}
+	kind, _, sizeBefore, salt := d.number(), d.number(), d.number(), d.number()
 	if d.bad || kind != recordStart {
-		return false
+		return 0, false
 	}
 	if len(s.segments) == 0 {
-		return true
+		return salt, true
 	}
 	before := s.segments[len(s.segments)-1]
-	return number == before.number+1 && sizeBefore == uint64(before.size)
+	return salt, number == before.number+1 && sizeBefore == uint64(before.size)
 }
 
 func (r *replay) apply(body []byte, at location) (ok bool) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,7 +39,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add([]byte{6, recordEntry, 1, 1, 1, 0, 0, 4, recordHead, 1, 8, 1, 2, recordClear, 1, 2, recordErase, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs, quiet := vfs.NewMem(), slog.New(slog.DiscardHandler)
-		s, _, err := openLogStore(fs, "/", 64, quiet)
+		s, _, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -50,7 +51,7 @@ func FuzzReplay(f *testing.F) {
 		if err := write(); err != nil {
 			t.Fatal(err)
 		}
-		_, logs, err := openLogStore(fs, "/", 64, quiet)
+		_, logs, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
 		if err != nil && !isDamage(err) {
 			t.Fatal(err)
 		}

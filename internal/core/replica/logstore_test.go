@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const testSegmentBytes = 1 << 10
+
+func openTestLog(t *testing.T, fs vfs.FS) (*logStore, map[GroupID]*raftLog) {
+	t.Helper()
+	s, logs, err := openLogStore(fs, "/", testSegmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, logs
+}
+
+func syncTestLog(t *testing.T, s *logStore) {
+	t.Helper()
+	work, done := s.seal()
+	if err := work(); err != nil {
+		t.Fatal(err)
+	}
+	done()
+}
+
+// recycle writes a payload into segment 1, and has segment 3 begin in the same file, with an entry of
+// group 1 that is padded by so many bytes. All that it returns is synced.
+func recycle(t *testing.T, fs vfs.FS, payload []byte, padding int) *logStore {
+	s, _ := openTestLog(t, fs)
+	write := func(index uint64, data []byte) {
+		s.writeEntry(1, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data})
+		syncTestLog(t, s)
+	}
+	write(1, payload)
+	write(2, make([]byte, testSegmentBytes))
+	s.retire(1)
+	syncTestLog(t, s)
+	write(3, make([]byte, padding))
+	return s
+}
+
+// The tenant runs the same code at home, to learn the bytes of a record in segment 3. It fills a
+// document with them, and hopes that the log will end where one of them begins.
+func TestAPayloadInARecycledSegmentCannotPassForARecord(t *testing.T) {
+	const forgedGroup = 9
+	rehearsal := recycle(t, vfs.NewMem(), make([]byte, testSegmentBytes), 0)
+	rehearsal.writeMark(recordClear, forgedGroup)
+	forged := rehearsal.waiting[0].data
+
+	for padding := range 4 * len(forged) {
+		fs := vfs.NewMem()
+		recycle(t, fs, bytes.Repeat(forged, testSegmentBytes/len(forged)+1), padding)
+		if _, logs := openTestLog(t, fs); logs[forgedGroup] != nil || logs[1] == nil {
+			t.Fatalf("with %d bytes of padding, the log was read as %v", padding, logs)
+		}
+	}
+}
