@@ -191,6 +191,7 @@ func TestAnItemSaysWhenWhatItOverwroteIsUnknown(t *testing.T) {
 	equal(c, "its before is unknown", item.BeforeUnknown, true)
 	c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, resolve(item.Id, false))
 	c.must(west, forceReplay(item.Id))
+	c.converge() // a read without a token may go to a follower that has yet to apply the replay
 	equal(c, "the record", string(c.must(west, get("acme", "a", "")).GetGet().Value), "2")
 }
 
