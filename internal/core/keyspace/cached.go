@@ -1,11 +1,6 @@
 package keyspace
 
-import (
-	"bytes"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "slices"
 
 // The cache lies beneath the layers, so a write need not touch it: its layer hides the old value until
 // it is saved, and saving brings the cache up to date. A reader puts a value in only if no layer had the
@@ -13,13 +8,11 @@ import (
 // saving sees what the reader put, or the reader sees the seal. Whatever removes keys wholesale changes
 // the realm.
 
-// Cache has the space keep the most read values of a range of keys in the store's cache. It must come
-// before any other use of the space.
-func (s *Space) Cache(start, end []byte) { s.cached = pebble.KeyRange{Start: start, End: end} }
+// Cache has the space keep the most read values of one more range of keys in the store's cache. It must
+// come before any other use of the space.
+func (s *Space) Cache(start, end []byte) { s.cached = s.cached.with(start, end) }
 
-func (s *Space) caches(key []byte) bool {
-	return bytes.Compare(key, s.cached.Start) >= 0 && bytes.Compare(key, s.cached.End) < 0
-}
+func (s *Space) caches(key []byte) bool { return s.cached.around(key) != nil }
 
 // getBeneath gets a key that no sealed layer had when this one was open.
 func (s *Space) getBeneath(open *layer, key []byte) ([]byte, error) {
@@ -57,7 +50,7 @@ func (s *Space) recache(l *layer, key, value []byte) {
 
 // realmAfter returns the realm of the layer that is to follow one.
 func (s *Space) realmAfter(l *layer) realm {
-	if slices.ContainsFunc(l.committed.dropped, func(r pebble.KeyRange) bool { return r.OverlapsKeyRange(bytes.Compare, s.cached) }) {
+	if slices.ContainsFunc(l.committed.dropped, s.cached.overlap) {
 		return s.store.newRealm()
 	}
 	return l.realm

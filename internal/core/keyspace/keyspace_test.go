@@ -251,7 +251,7 @@ func TestASlowReaderDoesNotCacheWhatHasBeenReplaced(t *testing.T) {
 		s.Seal()
 		must(t, s.Save())
 	}
-	s.Cache(nil, nil)
+	s.cached = nil
 	save('o', "m1", "m2", "m3")
 	s.Cache([]byte("m"), []byte("n"))
 
@@ -354,7 +354,7 @@ func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
 		defer spot.close()
 		return string(spot.get())
 	}
-	s.Cache(nil, nil)
+	s.cached = nil
 	set("old")
 	must(t, s.Save())
 	s.Cache([]byte("m"), []byte("n"))
@@ -364,7 +364,7 @@ func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
 	if late(); cached() != "" {
 		t.Fatalf("after a seal it cached %q", cached())
 	}
-	s.Cache(nil, nil)
+	s.cached = nil
 	must(t, s.Save())
 	s.Cache([]byte("m"), []byte("n"))
 	if s.Preload([][]byte{key})(); cached() != "new" {

@@ -24,6 +24,10 @@ func (rs ranges) around(key []byte) *pebble.KeyRange {
 	return nil
 }
 
+func (rs ranges) overlap(other pebble.KeyRange) bool {
+	return slices.ContainsFunc(rs, func(r pebble.KeyRange) bool { return r.OverlapsKeyRange(bytes.Compare, other) })
+}
+
 func (rs ranges) with(start, end []byte) ranges {
 	var before, after ranges
 	for _, r := range rs {

@@ -22,7 +22,7 @@ type Reader interface {
 type Space struct {
 	store  *Store
 	span   pebble.KeyRange
-	cached pebble.KeyRange
+	cached ranges
 
 	// mu is held only for work in memory, never while Pebble is called.
 	mu     sync.Mutex
