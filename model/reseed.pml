@@ -21,7 +21,7 @@ mtype:rule = {
 	yields,            // a ruler gives way to a shard that has trimmed what it lacks
 	undo_floor,        // a deposed shard is re-seeded if it can no longer undo back to the cut
 	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
-	salvage_first,     // it hands over what it holds past the cut before it is wiped
+	salvage_first,     // it hands over what it holds past the cut before it is replaced
 	log_salvage        // which leaves an entry in the ruler's log
 }
 mtype:rule = { unborn_owner, take_unborn, batch_term, fence, inbox_waits, newest_first, undo_handovers, sound_takeover, raise }
@@ -51,7 +51,7 @@ mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver 
 #define SurrenderTo (me.phase == surrendered && me.surrenderedTo == twin.term -> carryOn : surrender)
 #define MeetSurrender ( \
 	me.phase == undoing -> carryOn : ( \
-	me.hollow || me.phase == surrendered && !Outranks -> SurrenderTo : ( \
+	me.hollow || (me.phase == surrendered || Reseeding(me)) && !Outranks -> SurrenderTo : ( \
 	twin.surrenderedTo == me.term -> mustTakeOver : carryOn)))
 #define MeetRuler ( \
 	twin.term > me.term && Intact && !me.hollow && Extends(twin.outbox, me.inbox) && \
@@ -113,14 +113,14 @@ active [2] proctype region() {
 	}
 	:: d_step {
 		Salvaging && Needs(salvage_first, Unsalvaged == 0) ->
-		twin.phase = seeding; twin.hollow = true; twin.salvagedAt = 0; wipe(twin.outbox); wipe(twin.inbox);
-		westReseeded = westReseeded || _pid == EAST;
-		printf("%d wipes the other\n", _pid)
+		twin.phase = seeding;
+		printf("%d sends its snapshot, which the other stages\n", _pid)
 	}
 	:: d_step {
 		Seeds(1 - _pid, twin, me) && me.phase == seeding ->
 		copyLog(me.outbox, twin.inbox); copyLog(me.inbox, twin.outbox); copyRecords(me, twin);
-		me.phase = sound; me.waiting = false; me.hollow = false; me.undoFloor = me.outbox.end;
+		me.phase = sound; me.waiting = false; me.hollow = false; me.undoFloor = me.outbox.end; me.salvagedAt = 0;
+		westReseeded = westReseeded || _pid == WEST;
 		incarnations++; me.incarnation = incarnations; append(MARK);
 		printf("%d adopts the ruler's snapshot\n", _pid)
 	}
@@ -143,7 +143,8 @@ active [2] proctype region() {
 	// East's disks go back. Without a copy, they go back to nothing.
 	:: d_step { _pid == EAST && !calm && !copied && !restored -> copied = true; copyShard(shard[OLD], me); printf("East's disks are copied\n") }
 	:: d_step {
-		_pid == EAST && !calm && !restored && twin.phase != seeding ->
+		_pid == EAST && !calm && !restored ->
+		twin.phase = (twin.phase == seeding -> salvaging : twin.phase); // the transfer breaks off
 		restored = true; shard[OLD].hollow = shard[OLD].hollow || !copied;
 		copyShard(me, shard[OLD]);
 		for (i : 0 .. written - 1) { forgotten = forgotten | (token[i].origin == EAST && !Has(me.writes | me.ledger, i) -> Bit(i) : 0) }; i = 0;

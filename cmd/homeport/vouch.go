@@ -10,7 +10,7 @@ end in the ledger.`,
 	"disks": `You are saying that the disks of the nodes now up in %[1]s are current. Their shards will go on
 without the absent nodes. If one of those disks is an old copy, the writes that it shared only with an
 absent node will be lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
-will go on with what they had before, or empty, and report a loss window.`,
+will go on with what they had before, and report a loss window.`,
 }
 
 func vouchCommand() *cobra.Command {

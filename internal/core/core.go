@@ -45,9 +45,10 @@ type Config struct {
 	Witness        string
 	ManualFailover bool
 
-	LogRetention    time.Duration
-	LogBudgetBytes  uint64
-	UndoStepEntries uint32
+	LogRetention       time.Duration
+	LogBudgetBytes     uint64
+	UndoStepEntries    uint32
+	SnapshotPieceBytes int
 
 	Traffic func() *pb.NodeTraffic
 }
@@ -73,7 +74,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
-		UndoStepEntries: c.UndoStepEntries,
+		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic,
@@ -148,4 +149,7 @@ func (c *Core) Vitals() Vitals {
 func (c *Core) Copies(visit func(*shard.Shard) bool) { c.router.Copies(visit) }
 
 // Close closes the store. It runs on the loop, and nothing may run there after it.
-func (c *Core) Close() error { return c.host.Close() }
+func (c *Core) Close() error {
+	c.router.Mirror.Close()
+	return c.host.Close()
+}

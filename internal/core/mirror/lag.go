@@ -91,7 +91,7 @@ func (t *trail) advance(inbox *ownership.Log) {
 }
 
 // lag returns the age of the newest mark that the inbox has reached, allowing for a clock that is 1%
-// slow. It asks the inbox each time, since a re-seed takes from it what it had.
+// slow. It asks the inbox each time, since a re-seed replaces it.
 func (t *trail) lag(inbox *ownership.Log, now machine.Instant) time.Duration {
 	t.advance(inbox)
 	if t.reached.at == 0 || !t.reached.in(inbox) {

@@ -42,6 +42,8 @@ type Config struct {
 	BudgetBytes uint64
 	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
 	UndoStepEntries uint32
+	// SnapshotPieceBytes is set by the simulator too, whose shards would fit in one piece of the usual size.
+	SnapshotPieceBytes int
 }
 
 // Mirror is one node's end of the link. It runs on the loop.

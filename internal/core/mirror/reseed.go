@@ -16,12 +16,18 @@ const (
 	seedPatience = 10 * time.Second
 	// keysPerWrite of a snapshot cost about as much as one write.
 	keysPerWrite = 4
+	// A shard takes room on the disk twice while its snapshot arrives. So a node stages snapshots for one
+	// in stagedShare of its replicas at a time, or for leastStaged if that is more.
+	stagedShare, leastStaged = 8, 2
 )
 
 // seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time, and
 // starts over if anything goes wrong.
 type seeding struct {
-	reseeding bool
+	// reseeding says that a question or a proposal is out, and pulling that it is for a piece of the snapshot.
+	reseeding, pulling bool
+	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
+	salvagedIn uint64
 
 	// At the ruler.
 	snapshot *shard.Snapshot
@@ -29,29 +35,59 @@ type seeding struct {
 	asked    machine.Instant
 }
 
-// reseed starts a re-seed if the shard needs one and none is under way.
+// reseed takes the next step of a re-seed, if the shard needs one and no step is under way.
 func (s *stream) reseed() {
 	if s.snapshot != nil && s.m.Now().Sub(s.asked) > seedPatience {
 		s.closeSnapshot()
 	}
-	if !s.reseeding && s.needsSeed() {
-		s.reseeding = true
-		s.salvage(s.shard.Account().Term, s.mirror.region, s.shard.State().Common+1)
+	if s.reseeding {
+		return
 	}
+	s.pulling = false
+	switch a, state := s.shard.Account(), s.shard.State(); {
+	case a.Phase == ownership.Phase_PHASE_SEEDING:
+		// The transfer broke off, here or at an earlier leader. None is ever resumed, so its pieces
+		// only take up the disk, and another shard's turn.
+		s.reseeding = true
+		abandon := &shardpb.Command_AbandonedSnapshot{AbandonedSnapshot: state.Snapshot}
+		s.shard.Propose(&shardpb.Command{Body: abandon}, func(shard.Result) { s.reseeding = false })
+	case !s.needsSeed():
+	case s.salvagedIn != a.Term:
+		s.reseeding = true
+		s.salvage(a.Term, s.mirror.region, state.Common+1)
+	case !s.shard.DiskFull() && (a.Hollow || s.mirror.mayStageAnother()):
+		// If this attempt fails, the next begins with the salvage, and meanwhile a waiting shard gets the turn.
+		s.pulling, s.salvagedIn = true, 0
+		s.pull(a.Term, 0)
+	}
+}
+
+// mayStageAnother reports whether few enough of this node's replicas hold a snapshot beside their old
+// records, whichever nodes lead them. No turn is granted or recorded, so a leader that dies leaves none
+// behind: its shards do not count until they have new leaders, which delete what was staged.
+func (mr *Mirror) mayStageAnother() bool {
+	staging := 0
+	for id, replica := range mr.copies {
+		a, s := replica.shard.Account(), mr.stream(id)
+		begun := a.Phase == ownership.Phase_PHASE_SEEDING && replica.shard.Status().Leader != "" || s != nil && s.pulling
+		if begun && !a.Hollow {
+			staging++
+		}
+	}
+	return staging < max(len(mr.copies)/stagedShare, leastStaged)
 }
 
 func (s *stream) needsSeed() bool {
 	return !s.ended && s.shard.Account().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
 }
 
-// salvage hands the outbox over from an offset on, then what the ruler has forgotten of its own log,
-// and then asks for the snapshot.
+// salvage hands the outbox over from an offset on, and then what the ruler has forgotten of its own log.
 func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 	if first > s.shard.Account().Log(origin).End {
 		if origin == s.mirror.region {
 			s.salvage(term, origin.Other(), s.shard.State().InboxCommon+1)
 		} else {
-			s.pull(term, 0)
+			s.reseeding, s.salvagedIn = false, term
 		}
 		return
 	}
@@ -72,7 +108,7 @@ func (s *stream) pull(term, snapshot uint64) {
 	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
 		cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
 		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
-			if r.Response != nil || piece.GetState() != nil {
+			if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
 				s.reseeding = false
 				return
 			}
@@ -110,7 +146,7 @@ func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer f
 	default:
 		if q.Snapshot == 0 {
 			s.closeSnapshot()
-			s.snapshot = s.shard.Snapshot()
+			s.snapshot = s.shard.Snapshot(s.mirror.config.SnapshotPieceBytes)
 		}
 		s.servePiece(answer)
 	}
@@ -128,6 +164,13 @@ func (s *stream) servePiece(answer func(*mirrorpb.SeedAnswer)) {
 			s.closeSnapshot()
 		}
 	})
+}
+
+// Close releases the snapshots that are being sent, since the store cannot close while one is open.
+func (mr *Mirror) Close() {
+	for _, s := range mr.streams {
+		s.closeSnapshot()
+	}
 }
 
 func (s *stream) closeSnapshot() {

@@ -29,7 +29,7 @@ type upkeep struct {
 // has taken over from a ruler that was re-seeding a shard, the shard stops waiting for it.
 //
 // This is not replica.Host.Vouched, which is about machines here and lasts for a time. Giving up a
-// re-seed can empty a shard. So the word reaches only shards that were already waiting as it was
+// re-seed loses what the ruler wrote. So the word reaches only shards that were already waiting as it was
 // given, in that term, and is void once the twin is heard.
 func (mr *Mirror) VouchDisks() {
 	standing := mr.lease.Standing()

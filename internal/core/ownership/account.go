@@ -44,6 +44,21 @@ func (a *Account) MayTakeOver() bool {
 // AwaitsSeed reports whether only the twin's snapshot, or else an operator, can make it sound again.
 func (a *Account) AwaitsSeed() bool { return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() }
 
+// SalvagedBy reports whether the ruler has every entry that this shard still holds, in a log or filed
+// as stranded. Only then may the ruler's snapshot replace the shard.
+func (a *Account) SalvagedBy(ruler *Account) bool {
+	return ruler.Inbox.accountsFor(a.Outbox) && ruler.Outbox.accountsFor(a.Inbox)
+}
+
+func (l *Log) accountsFor(held *Log) bool {
+	for offset := max(held.Common(l), held.Trimmed) + 1; offset <= held.End; offset++ {
+		if l.StrandingOf(held.SpanAt(offset).Incarnation, offset) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // CatchingUp reports whether the shard is deposed and has not yet applied the takeover itself.
 func (a *Account) CatchingUp() bool { return Term(a.Term).Ruler() != a.Region && !a.heardThisTerm() }
 

@@ -71,7 +71,11 @@ func TestMeet(t *testing.T) {
 		"a takeover during an undo":     {func(e, w *Account) { takeOver(w); e.Phase = Phase_PHASE_UNDOING }, false, CarryOn},
 		"a surrender":                   {func(_, w *Account) { surrender(w) }, false, TakeOver},
 		"a surrender to a hollow shard": {func(e, w *Account) { surrender(w); e.Hollow = true }, false, Surrender},
-		"a surrender already answered":  {func(e, w *Account) { surrender(w); e.Term = uint64(FirstTerm.NextRound(pb.East)) }, false, CarryOn},
+		"a surrender to a shard that is being re-seeded, and has less": {func(e, w *Account) {
+			surrender(w)
+			e.Phase, w.Outbox.End = Phase_PHASE_SEEDING, 9
+		}, false, Surrender},
+		"a surrender already answered": {func(e, w *Account) { surrender(w); e.Term = uint64(FirstTerm.NextRound(pb.East)) }, false, CarryOn},
 	} {
 		east, west := sound(pb.East, entries{1, 1, 1}, entries{2}), sound(pb.West, entries{2, 2}, entries{1, 1})
 		c.change(east, west)

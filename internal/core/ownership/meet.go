@@ -70,7 +70,8 @@ func (a *Account) meetRuler(b *Account) Verdict {
 
 func (a *Account) meetSurrender(b *Account) Verdict {
 	switch {
-	case a.Hollow || a.Phase == Phase_PHASE_SURRENDERED && !a.outranks(b):
+	case a.Hollow || a.Phase >= Phase_PHASE_SURRENDERED && !a.outranks(b):
+		// A shard that awaits a snapshot has given up too, so its old records may not replace better ones.
 		return a.surrenderTo(b)
 	case b.SurrenderedTo == a.Term:
 		return TakeOver

@@ -33,7 +33,7 @@ const (
 	Phase_PHASE_SURRENDERED Phase = 2
 	// Deposed and unable to undo: it hands over what it holds past the cut.
 	Phase_PHASE_SALVAGING Phase = 3
-	// It is being replaced by the other region's snapshot.
+	// It is receiving the other region's snapshot, and keeps all that it had until that is whole.
 	Phase_PHASE_SEEDING Phase = 4
 )
 
@@ -331,7 +331,7 @@ type Account struct {
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It restarted as a whole, and nobody has confirmed it since.
 	Waiting bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// Its records are not worth taking over with: it formed from nothing, or is half seeded.
+	// Its records are not worth taking over with: it formed from nothing.
 	Hollow bool `protobuf:"varint,7,opt,name=hollow,proto3" json:"hollow,omitempty"`
 	// Its inbox met an entry that does not follow from its records.
 	Halted bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`

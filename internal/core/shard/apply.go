@@ -27,6 +27,7 @@ type change struct {
 
 	restated    bool // the state changed, beyond the ends of the logs
 	interrupted bool // the records were, at some point, unfit to show
+	switched    bool // a re-seed put the other bank in use
 	drafts      []*tenant
 	appended    [][]byte
 	results     []result
@@ -71,6 +72,9 @@ func (s *Shard) Applied() {
 		t.behind.Store(t.ahead.Load())
 	}
 	s.behind.Store(s.ahead.Load())
+	if c.switched {
+		s.rebuildSieves()
+	}
 	s.preloadUndos()
 	s.observer.Applied(s, c.appended)
 	for _, r := range c.results {
@@ -114,6 +118,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 		return c.salvage(body.Salvage)
 	case *shardpb.Command_Seed:
 		return c.seed(body.Seed)
+	case *shardpb.Command_AbandonedSnapshot:
+		c.abandonSnapshot(body.AbandonedSnapshot)
 	case *shardpb.Command_Tick:
 		c.tick(body.Tick)
 	case *shardpb.Command_Dictionary:
@@ -151,7 +157,7 @@ func (c *change) finish() {
 	}
 }
 
-func (c *change) storeState() { c.set(c.start(tableState, 0), codec.Encode(c.state)) }
+func (c *change) storeState() { c.set(c.stateKey(), codec.Encode(c.state)) }
 
 // edit returns a tenant's row, to be changed.
 func (c *change) edit(name string) *row {

@@ -3,15 +3,28 @@ package shard
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// keys builds a shard's keys: its prefix, a table, and what that table is keyed by. Nothing after
-// the prefix says which region stores the key, so one region's snapshot can seed the other.
-type keys []byte
+// keys builds the keys of one bank of a shard: its prefix, a byte for the bank and the table, and what
+// that table is keyed by. Nothing after the prefix says which region stores the key, so one region's
+// snapshot can seed the other.
+//
+// A shard has two banks, each a range of keys with room for every table. One is in use. The other is
+// empty, except while a re-seed stages the other region's snapshot there. The shard's state, which
+// says which is which, lies outside both.
+type keys struct {
+	prefix []byte
+	bank   byte // zero or secondBank
+}
 
+// secondBank is the bit of a table's byte that puts it in the second bank.
+const secondBank = 0x80
+
+// table is a printable character.
 type table byte
 
 const (
@@ -22,7 +35,6 @@ const (
 	tableEastLog      table = 'l' // offset: a run of Entry
 	tableWestLog      table = 'm' // likewise
 	tableRecords      table = 'r' // tenant, 0, key: record
-	tableState        table = 's' // State
 	tableTenants      table = 't' // tenant: row
 	tableUndo         table = 'u' // offset in the outbox: a run of Undo
 	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
@@ -30,21 +42,41 @@ const (
 )
 
 func (k keys) start(t table, room int) []byte {
-	return append(append(make([]byte, 0, len(k)+1+room), k...), byte(t))
+	return append(append(make([]byte, 0, len(k.prefix)+1+room), k.prefix...), k.bank|byte(t))
 }
+
+// span returns the range of all the bank's tables.
+func (k keys) span() (start, end []byte) { return k.start(' ', 0), k.start('~'+1, 0) }
+
+func (k keys) otherBank() keys { return keys{k.prefix, k.bank ^ secondBank} }
+
+// stateKey is the same for both banks.
+func (k keys) stateKey() []byte { return append(slices.Clip(k.prefix), 0) }
+
+// portable returns a copy of a key that names neither the shard nor the bank, and local undoes that.
+func (k keys) portable(key []byte) []byte {
+	return append([]byte{key[len(k.prefix)] &^ secondBank}, k.rest(key)...)
+}
+
+func (k keys) local(portable []byte) []byte {
+	return append(k.start(table(portable[0]), len(portable)-1), portable[1:]...)
+}
+
+// isPortable reports whether local would put a key inside the bank.
+func isPortable(key []byte) bool { return len(key) > 0 && ' ' <= key[0] && key[0] <= '~' }
 
 func (k keys) table(t table) (start, end []byte) { return k.start(t, 0), k.start(t+1, 0) }
 func (k keys) named(t table, name string) []byte { return append(k.start(t, len(name)), name...) }
 
 // rest strips the prefix and the table.
-func (k keys) rest(key []byte) []byte { return key[len(k)+1:] }
+func (k keys) rest(key []byte) []byte { return key[len(k.prefix)+1:] }
 
 func (k keys) record(tenant, key string) []byte {
-	return k.appendRecord(make([]byte, 0, len(k)+1+len(tenant)+1+len(key)), tenant, key)
+	return k.appendRecord(make([]byte, 0, len(k.prefix)+1+len(tenant)+1+len(key)), tenant, key)
 }
 
 func (k keys) appendRecord(b []byte, tenant, key string) []byte {
-	b = append(append(append(b, k...), byte(tableRecords)), tenant...)
+	b = append(append(append(b, k.prefix...), k.bank|byte(tableRecords)), tenant...)
 	return append(append(b, 0), key...)
 }
 

@@ -66,7 +66,7 @@ func (s *Shard) findReceipt(in *source, tenant, key string) *receipt {
 	}
 	h := hashKey(tenant, key)
 	for generation := range s.mayHoldReceipt(h) {
-		if r := parseReceipt(in.get(s.keys.receipt(generation, h))); r != nil {
+		if r := parseReceipt(in.get(in.receipt(generation, h))); r != nil {
 			return r
 		}
 	}

@@ -1,20 +1,17 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
-	"sync"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A re-seed is a rejoin for a shard that cannot undo its way back. It first salvages: every entry
-// that it holds and the ruler lacks goes to the ruler's ledger. Only then is it wiped and given the
-// ruler's snapshot, which by then has those entries in it.
+// that it holds and the ruler lacks goes to the ruler's ledger. Only then does it ask for the
+// ruler's snapshot, which by then has those entries in it, and which replaces it in one step (staging.go).
 
 const pieceBytes = 256 << 10
 
@@ -24,8 +21,7 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
 	}
-	forgot := a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed
-	if forgot && c.state.NextPiece == 0 { // unless it is an earlier snapshot that wiped it
+	if a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
 	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
@@ -95,134 +91,12 @@ func (c *change) keepSalvaged(e *shardpb.Entry) {
 	c.extend(c.here.Other(), e, codec.Encode(e))
 }
 
-// Snapshot is a shard at one moment, read in pieces for the other region.
-type Snapshot struct {
-	ID    uint64
-	shard *Shard
-
-	mu    sync.Mutex
-	store *keyspace.Snapshot // nil once closed
-	state *shardpb.State
-	piece uint64
-	next  []byte
-}
-
-// Snapshot takes one. It must be closed before the shard is.
-func (s *Shard) Snapshot() *Snapshot {
-	return &Snapshot{ID: s.m.Random() | 1, shard: s, store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: s.keys}
-}
-
-// Next returns the next piece, or false if it cannot be read. It blocks, and is safe from any goroutine.
-func (n *Snapshot) Next() (*shardpb.Seed, bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.store == nil {
-		return nil, false
-	}
-	seed := &shardpb.Seed{Term: n.state.Account.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
-	n.piece++
-	return seed, n.shard.look(func(r *reading) {
-		size := 0
-		r.from = n.store
-		r.scan(n.next, past(r.keys), func(key, value []byte) bool {
-			if size >= pieceBytes {
-				n.next, seed.State = bytes.Clone(key), nil
-				return false
-			}
-			if t := table(key[len(r.keys)]); t != tableState && t != tableUndo {
-				seed.Keys, seed.Values = append(seed.Keys, bytes.Clone(key[len(r.keys):])), append(seed.Values, bytes.Clone(value))
-				size += len(key) + len(value)
-			}
-			return true
-		})
-	})
-}
-
-// Close releases the snapshot.
-func (n *Snapshot) Close() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.store.Close()
-	n.store = nil
-}
-
-// seed applies a piece of the ruler's snapshot. The first wipes the shard, so a snapshot that breaks
-// off is simply followed by another.
-func (c *change) seed(s *shardpb.Seed) Result {
-	a, state := c.account, c.state
-	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || len(s.Keys) != len(s.Values) ||
-		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
-		return refusedBatch("it is not the next piece of the snapshot")
-	}
-	c.restated = true
-	if s.Piece == 0 {
-		c.wipe()
-		a.Phase, state.Snapshot = ownership.Phase_PHASE_SEEDING, s.Snapshot
-	}
-	state.NextPiece = s.Piece + 1
-	for i, key := range s.Keys {
-		c.set(slices.Concat(c.keys, key), s.Values[i])
-		if rest, ok := bytes.CutPrefix(key, []byte{byte(tableReceipts)}); ok {
-			c.shard.sieve.addKey(rest)
-		} else if rest, ok := bytes.CutPrefix(key, []byte{byte(tableNamesakes)}); ok {
-			siftNamesakes(c.shard.filed, rest)
-		}
-	}
-	if s.State != nil {
-		c.adopt(s.State.CloneVT())
-	}
-	return Result{}
-}
-
-func (c *change) wipe() {
-	a, state := c.account, c.state
-	c.storeRuns()
-	c.deleteRange(c.keys, past(c.keys))
-	a.Hollow, a.Outbox, a.Inbox, a.UndoFloor, a.SalvagedAt = true, &ownership.Log{}, &ownership.Log{}, 0, 0
-	state.Dictionary, state.SentDictionaries = 0, nil
-	state.Common, state.InboxCommon, state.StrandedOpen, state.StrandedStates = 0, 0, 0, 0
-	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
-	c.shard.sieve, c.shard.filed = &sieve{}, &sieve{}
-	c.reloadTenants()
-}
-
-// abandonReseed leaves the shard with what it had before, or with nothing if the snapshot had begun
-// to replace that: part of a snapshot is no prefix of any tenant's order. It returns what is given up.
+// abandonReseed lets the shard go on with what it had before the re-seed. It returns what is given up.
 func (c *change) abandonReseed(incarnation uint64) *pb.LossWindow {
-	a, state := c.account, c.state
-	if a.Hollow {
-		c.wipe()
-		state.Takeovers, state.Milestones, state.Orders = nil, nil, nil
-	}
-	a.Incarnation, a.Cut, state.NextPiece = incarnation, a.Inbox.End, 0
-	other := c.here.Other()
+	c.dropStaged()
+	a, other := c.account, c.here.Other()
+	a.Incarnation, a.Cut = incarnation, a.Inbox.End
 	return &pb.LossWindow{Log: pb.LogName(other, c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: c.lastWritten(other), ToUnixMs: c.unixMs}
-}
-
-// adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
-// incarnation because it may have been longer before.
-func (c *change) adopt(ruler *shardpb.State) {
-	a, state := c.account, c.state
-	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
-	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
-	c.confirm()
-	state.StrandedOpen, state.StrandedStates = ruler.StrandedOpen, ruler.StrandedStates
-	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
-	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm, state.NextPiece = state.AgeMs, nil, nil, "", 0
-	c.reloadTenants()
-	loss := state.Loss
-	if state.Loss = nil; loss != nil {
-		if loss.Log == pb.LogName(c.here, c.shard.ID) {
-			loss.FromUnixMs = c.lastWritten(c.here)
-		}
-		loss.ToUnixMs = c.takeover(a.Term).GetUnixMs()
-	}
-	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
-}
-
-func (c *change) reloadTenants() {
-	c.drafts = nil
-	c.tenants.reload(&c.source, c.shard.ID, c.here)
 }
 
 func (c *change) takeover(term uint64) *takeoverRecord {

@@ -25,7 +25,7 @@ type Shard struct {
 	group    *replica.Group
 	observer Observer
 	region   pb.Region
-	keys     keys
+	keys     keys // of the bank in use
 
 	status  replica.Status
 	state   *shardpb.State
@@ -82,12 +82,13 @@ type Result struct {
 func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library) *Shard {
 	s := &Shard{
 		ID: uint32(group.ID()), m: m, group: group, observer: observer,
-		region: m.Self().Site.Region(), keys: group.ID().Prefix(),
+		region: m.Self().Site.Region(), keys: keys{prefix: group.ID().Prefix()},
 		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
 	}
 	group.Store().Cache(s.keys.table(tableRecords))
+	group.Store().Cache(s.keys.otherBank().table(tableRecords))
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
-	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
+	s.selectBank()
 	s.dictionaries.library, s.tenants.seed = library, m.Self().Life
 	s.tenants.clear()
 	s.ahead.Store(&view{})
@@ -103,6 +104,9 @@ func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
 
 // Barrier calls done once this copy, the leader, has applied all that was committed before the call.
 func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
+
+// DiskFull reports whether this node's disk has no room to spare.
+func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
 
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
@@ -141,23 +145,30 @@ func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 func (s *Shard) Load() error {
 	src := s.source(s.group.Store())
 	s.state, s.waiting, s.unsettled = &shardpb.State{}, waiting{}, false
-	if !src.load(s.keys.start(tableState, 0), s.state) {
+	if !src.load(s.keys.stateKey(), s.state) {
 		s.state.Account = ownership.NewAccount(s.region)
 	}
-	// The pieces of a snapshot bring entries before they bring the state that describes them.
-	if s.state.NextPiece == 0 {
-		for _, origin := range []pb.Region{pb.East, pb.West} {
-			log := s.Account().Log(origin)
-			log.End = src.end(s.keys.log(origin), log.End)
-		}
+	src.keys = s.selectBank()
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		log := s.Account().Log(origin)
+		log.End = src.end(s.keys.log(origin), log.End)
 	}
 	s.tenants.reload(src, s.ID, s.region)
-	s.sieve, s.filed = s.sift(tableReceipts, (*sieve).addKey), s.sift(tableNamesakes, siftNamesakes)
+	s.rebuildSieves()
 	s.publish()
 	if src.err != nil {
 		return fmt.Errorf("loading shard %d: %w", s.ID, src.err)
 	}
 	return nil
+}
+
+// selectBank points the shard at the bank that its state names, and returns that bank's keys.
+func (s *Shard) selectBank() keys {
+	if s.keys.bank = 0; s.state.SecondBank {
+		s.keys.bank = secondBank
+	}
+	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
+	return s.keys
 }
 
 func (s *Shard) source(from keyspace.Reader) *source {

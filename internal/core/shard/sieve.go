@@ -88,14 +88,18 @@ func (s *sieve) dropBefore(generation uint32) {
 	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return f.generation < generation })
 }
 
+func (s *Shard) rebuildSieves() {
+	s.sieve, s.filed = s.sift(tableReceipts, (*sieve).addKey), s.sift(tableNamesakes, siftNamesakes)
+}
+
 // sift makes a sieve of a table, off the loop. Until that is done, it lets every key through.
 func (s *Shard) sift(t table, add func(to *sieve, key []byte)) *sieve {
 	live, stored := &sieve{partial: true}, &sieve{}
 	src := s.source(s.group.Store())
 	s.m.Go(func() {
-		start, end := s.keys.table(t)
+		start, end := src.table(t)
 		src.scan(start, end, func(key, _ []byte) bool {
-			add(stored, s.keys.rest(key))
+			add(stored, src.rest(key))
 			return true
 		})
 	}, func() {

@@ -44,7 +44,11 @@ func (c *change) confirm() {
 func (c *change) meet(m *shardpb.Meet) {
 	a, twin := c.account, m.Twin
 	c.storeUndos() // for a rejoin or a salvage, during which there are no new ones
-	switch a.Meet(twin, m.Echo == a.Incarnation) {
+	verdict := a.Meet(twin, m.Echo == a.Incarnation)
+	if verdict != ownership.CarryOn {
+		c.dropStaged()
+	}
+	switch verdict {
 	case ownership.CarryOn:
 		return
 	case ownership.Confirm:

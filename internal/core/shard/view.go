@@ -5,6 +5,7 @@ import "tidewell.dev/homeport/internal/core/ownership"
 // view is what readers off the loop know of a shard. It is never changed once published.
 type view struct {
 	*ownership.Account
+	keys           keys
 	ready, leading bool
 	takeovers      []*takeoverRecord
 	strandedOpen   uint64
@@ -27,7 +28,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	if a := s.Account(); restated {
 		state := s.state.CloneVT()
 		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
-		v.ready, v.leading = s.status.Ready, s.status.Leading
+		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
 	} else {
 		v.Account = &ownership.Account{
 			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,

@@ -114,6 +114,7 @@ type Command struct {
 	//	*Command_Salvage
 	//	*Command_Seed
 	//	*Command_Dictionary
+	//	*Command_AbandonedSnapshot
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// Of a commit's operations, before they were packed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -291,6 +292,15 @@ func (x *Command) GetDictionary() []byte {
 	return nil
 }
 
+func (x *Command) GetAbandonedSnapshot() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_AbandonedSnapshot); ok {
+			return x.AbandonedSnapshot
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -363,6 +373,11 @@ type Command_Dictionary struct {
 	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
 }
 
+type Command_AbandonedSnapshot struct {
+	// The snapshot whose transfer has broken off, and whose pieces are to be deleted.
+	AbandonedSnapshot uint64 `protobuf:"fixed64,30,opt,name=abandoned_snapshot,json=abandonedSnapshot,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -388,6 +403,8 @@ func (*Command_Salvage) isCommand_Body() {}
 func (*Command_Seed) isCommand_Body() {}
 
 func (*Command_Dictionary) isCommand_Body() {}
+
+func (*Command_AbandonedSnapshot) isCommand_Body() {}
 
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
@@ -1862,6 +1879,8 @@ type State struct {
 	Loss        *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
 	Snapshot    uint64                 `protobuf:"fixed64,13,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	NextPiece   uint64                 `protobuf:"varint,14,opt,name=next_piece,json=nextPiece,proto3" json:"next_piece,omitempty"`
+	// Which of the shard's two banks of keys is in use. Each re-seed switches to the other.
+	SecondBank bool `protobuf:"varint,15,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	// The undo floor at the last tick.
@@ -2018,6 +2037,13 @@ func (x *State) GetNextPiece() uint64 {
 		return x.NextPiece
 	}
 	return 0
+}
+
+func (x *State) GetSecondBank() bool {
+	if x != nil {
+		return x.SecondBank
+	}
+	return false
 }
 
 func (x *State) GetOwedBytes() uint64 {
@@ -2278,7 +2304,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\x85\x06\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xb6\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2297,7 +2323,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12 \n" +
 	"\n" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
-	"dictionary\x12 \n" +
+	"dictionary\x12/\n" +
+	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
 	"\x04body\"6\n" +
@@ -2419,7 +2446,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x89\a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xaa\a\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2439,7 +2466,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
 	"\bsnapshot\x18\r \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1d\n" +
+	"next_piece\x18\x0e \x01(\x04R\tnextPiece\x12\x1f\n" +
+	"\vsecond_bank\x18\x0f \x01(\bR\n" +
+	"secondBank\x12\x1d\n" +
 	"\n" +
 	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12#\n" +
 	"\rundos_dropped\x18\x19 \x01(\x04R\fundosDropped\x12\"\n" +
@@ -2600,6 +2629,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Salvage)(nil),
 		(*Command_Seed)(nil),
 		(*Command_Dictionary)(nil),
+		(*Command_AbandonedSnapshot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -175,6 +175,15 @@ func (m *Command_Dictionary) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_AbandonedSnapshot) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_AbandonedSnapshot)(nil)
+	}
+	r := new(Command_AbandonedSnapshot)
+	r.AbandonedSnapshot = m.AbandonedSnapshot
+	return r
+}
+
 func (m *Delivery) CloneVT() *Delivery {
 	if m == nil {
 		return (*Delivery)(nil)
@@ -693,6 +702,7 @@ func (m *State) CloneVT() *State {
 	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
 	r.NextPiece = m.NextPiece
+	r.SecondBank = m.SecondBank
 	r.OwedBytes = m.OwedBytes
 	r.UndosDropped = m.UndosDropped
 	r.Unreferenced = m.Unreferenced
@@ -1189,6 +1199,21 @@ func (m *Command_Dictionary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0x82
+	return len(dAtA) - i, nil
+}
+func (m *Command_AbandonedSnapshot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AbandonedSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonedSnapshot))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf1
 	return len(dAtA) - i, nil
 }
 func (m *Delivery) MarshalVT() (dAtA []byte, err error) {
@@ -2582,6 +2607,16 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SecondBank {
+		i--
+		if m.SecondBank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.NextPiece != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPiece))
 		i--
@@ -3094,6 +3129,15 @@ func (m *Command_Dictionary) SizeVT() (n int) {
 	_ = l
 	l = len(m.Dictionary)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Command_AbandonedSnapshot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *Delivery) SizeVT() (n int) {
@@ -3700,6 +3744,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.NextPiece != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPiece))
+	}
+	if m.SecondBank {
+		n += 2
 	}
 	if m.OwedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwedBytes))
@@ -4455,6 +4502,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedSnapshot", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7929,6 +7987,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondBank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondBank = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
@@ -9245,6 +9323,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedSnapshot", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12751,6 +12840,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondBank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondBank = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)

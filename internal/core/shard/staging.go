@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The ruler may die for good before its snapshot has arrived, and then what this shard had is the only
+// copy of its tenants' records. So the pieces are staged in the bank of keys that is not in use, and change
+// nothing else. The command that brings the last piece switches banks and deletes the old one.
+//
+// Both banks and the state that chooses between them are ordinary keys of the state machine. So every
+// replica switches at the same entry of the Raft log, and a checkpoint or a Raft snapshot holds either
+// the old shard with some pieces beside it, or the new shard alone.
+//
+// The spare bank is empty unless the phase is PHASE_SEEDING.
+
+// seed stages a piece of the ruler's snapshot. A snapshot that breaks off is followed by a new one.
+func (c *change) seed(s *shardpb.Seed) Result {
+	a, state := c.account, c.state
+	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || !wellFormed(s) ||
+		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
+		return refusedBatch("it is not the next piece of the snapshot")
+	}
+	if s.Piece == 0 {
+		c.dropStaged()
+	}
+	a.Phase, state.Snapshot, state.NextPiece, c.restated = ownership.Phase_PHASE_SEEDING, s.Snapshot, s.Piece+1, true
+	spare := c.otherBank()
+	for i, key := range s.Keys {
+		c.set(spare.local(key), s.Values[i])
+	}
+	switch {
+	case s.State == nil:
+	case a.SalvagedBy(s.State.Account):
+		c.adopt(s.State.CloneVT())
+	default:
+		// West files East's stranded write, and is then restored from disks that are older than that.
+		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.
+		c.dropStaged()
+		c.beginReseed(s.State.Account)
+	}
+	return Result{}
+}
+
+func wellFormed(s *shardpb.Seed) bool {
+	return len(s.Keys) == len(s.Values) && !slices.ContainsFunc(s.Keys, func(key []byte) bool { return !isPortable(key) })
+}
+
+// abandonSnapshot frees the disk that a broken transfer took.
+func (c *change) abandonSnapshot(id uint64) {
+	if id == c.state.Snapshot {
+		c.dropStaged()
+	}
+}
+
+// dropStaged deletes the pieces that have come, if there are any, which leaves the shard as it was before the first.
+func (c *change) dropStaged() {
+	if a := c.account; a.Phase == ownership.Phase_PHASE_SEEDING {
+		c.deleteRange(c.otherBank().span())
+		a.Phase, c.state.NextPiece, c.restated = ownership.Phase_PHASE_SALVAGING, 0, true
+	}
+}
+
+// switchBank puts the staged keys in use, and deletes the old ones with all that described them.
+func (c *change) switchBank() {
+	c.storeRuns()
+	c.deleteRange(c.span())
+	state := c.state
+	state.SecondBank, state.NextPiece = !state.SecondBank, 0
+	c.keys, c.switched, c.drafts = c.shard.selectBank(), true, nil
+	c.tenants.reload(&c.source, c.shard.ID, c.here)
+
+	state.Dictionary, state.SentDictionaries = 0, nil
+	state.Common, state.InboxCommon, c.account.SalvagedAt = 0, 0, 0
+	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
+	// These let every key through, until Applied has them rebuilt from the store.
+	c.shard.sieve, c.shard.filed = &sieve{partial: true}, &sieve{partial: true}
+}
+
+// adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
+// incarnation because it may have been longer before.
+func (c *change) adopt(ruler *shardpb.State) {
+	c.switchBank()
+	a, state := c.account, c.state
+	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
+	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
+	c.confirm()
+	state.StrandedOpen, state.StrandedStates = ruler.StrandedOpen, ruler.StrandedStates
+	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
+	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
+	loss := state.Loss
+	if state.Loss = nil; loss != nil {
+		if loss.Log == pb.LogName(c.here, c.shard.ID) {
+			loss.FromUnixMs = c.lastWritten(c.here)
+		}
+		loss.ToUnixMs = c.takeover(a.Term).GetUnixMs()
+	}
+	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
+}

@@ -1,0 +1,107 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// awaitingSeed returns a West that has taken over and written, and an East that holds a stranded write
+// of "a" and has been told that West's log is gone.
+func awaitingSeed(t *testing.T) (east, west *lone) {
+	east, west = twins(t)
+	east.put("a", `"stranded"`)
+	west.takeOver()
+	west.write("once")
+	west.putAll(20, func(i int) (string, string) { return fmt.Sprint(i), "1" })
+	ruler := west.Account().CloneVT()
+	ruler.Outbox.Trimmed = ruler.Outbox.End
+	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler}}})
+	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
+	return east, west
+}
+
+func (l *lone) requirePhase(want ownership.Phase) {
+	l.t.Helper()
+	if got := l.Account().Phase; got != want {
+		l.t.Fatalf("the phase is %v, want %v", got, want)
+	}
+	staged := 0
+	start, end := l.keys.otherBank().span()
+	l.source(l.group.Store()).scan(start, end, func(_, _ []byte) bool { staged++; return true })
+	if (staged > 0) != (want == ownership.Phase_PHASE_SEEDING) {
+		l.t.Fatalf("the spare bank has %d keys in %v", staged, want)
+	}
+}
+
+func (l *lone) salvageTo(ruler *lone) {
+	salvage, _ := l.ReadSalvage(l.region, l.State().Common+1)
+	ruler.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
+}
+
+// pieces returns a whole snapshot, a key or two to a piece.
+func (l *lone) pieces() (pieces []*shardpb.Seed) {
+	snapshot := l.Snapshot(32)
+	defer snapshot.Close()
+	for len(pieces) == 0 || pieces[len(pieces)-1].State == nil {
+		piece, _ := snapshot.Next()
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+func (l *lone) stage(pieces []*shardpb.Seed) {
+	for _, piece := range pieces {
+		l.do(&shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}})
+	}
+}
+
+func allButLast(pieces []*shardpb.Seed) []*shardpb.Seed { return pieces[:len(pieces)-1] }
+
+func (l *lone) giveUpReseed() {
+	takeover := &shardpb.Takeover{Term: uint64(ownership.TermOf(3, l.region)), VouchedIncarnation: 7}
+	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
+}
+
+func TestGivingUpAReseedDeletesItsPiecesAndNothingElse(t *testing.T) {
+	east, west := awaitingSeed(t)
+	east.stage(allButLast(west.pieces()))
+	east.requirePhase(ownership.Phase_PHASE_SEEDING)
+	east.giveUpReseed()
+	east.requirePhase(ownership.Phase_PHASE_SOUND)
+	if a, other := east.get("a"), east.get("0"); a != `"stranded"` || other != "" {
+		t.Fatalf("East has %q of its own, and %q of West's", a, other)
+	}
+}
+
+func TestASecondSnapshotKeepsNothingOfTheFirst(t *testing.T) {
+	east, west := awaitingSeed(t)
+	east.salvageTo(west)
+	east.stage(allButLast(west.pieces()))
+	west.put("0", "")
+	east.stage(west.pieces())
+	east.requirePhase(ownership.Phase_PHASE_SOUND)
+	if deleted, kept := east.get("0"), east.get("1"); deleted != "" || kept != "1" {
+		t.Fatalf("East has %q for a record that West deleted, and %q for one that it kept", deleted, kept)
+	}
+	if !east.Remembers("acme", "once") {
+		t.Fatal("East does not know an idempotency key that came with the snapshot")
+	}
+}
+
+func TestASnapshotThatLacksTheSalvageReplacesNothing(t *testing.T) {
+	east, west := awaitingSeed(t)
+	east.stage(west.pieces()) // as if West had filed the salvage, and then gone back to older disks
+	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
+
+	east.salvageTo(west)
+	east.stage(west.pieces())
+	east.requirePhase(ownership.Phase_PHASE_SOUND)
+	response, _ := east.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	if len(response.GetListStranded().GetItems()) != 1 {
+		t.Fatalf("East's ledger is %v", response)
+	}
+}
