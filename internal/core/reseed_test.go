@@ -62,34 +62,24 @@ func tinyBudget(config *core.Config) {
 const beforeTheSnapshot, amidTheSnapshot = 0, 400 * time.Millisecond
 
 func TestAVouchLetsAnOrphanedReseedGoOnWithItsRecords(t *testing.T) {
-	c := newCluster(t, tinyBudget)
-	early, late := c.orphanReseed(beforeTheSnapshot)
-	c.vouchForDisks(east)
-	next := c.must(east, put("acme", "b", "1", "")).GetCommit()
-	equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{3, 2})
+	for _, after := range []time.Duration{beforeTheSnapshot, amidTheSnapshot} {
+		t.Run(after.String(), func(t *testing.T) {
+			c := newCluster(t, tinyBudget)
+			early, late := c.orphanReseed(after)
+			c.vouchForDisks(east)
+			c.must(east, get("acme", "a", early))
+			c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "0", ""))
+			next := c.must(east, put("acme", "b", "1", "")).GetCommit()
+			equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{3, 2})
 
-	c.restartWith(west, nil)
-	c.converge()
-	for _, region := range []pb.Region{east, west} {
-		c.must(region, get("acme", "a", early))
-		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", late))
-	}
-}
-
-func TestAVouchLetsAHalfSeededShardGoOnEmpty(t *testing.T) {
-	c := newCluster(t, tinyBudget)
-	early, late := c.orphanReseed(amidTheSnapshot)
-	c.vouchForDisks(east)
-	c.expect(pb.Code_CODE_TENANT_NOT_FOUND, east, get("acme", "0", ""))
-	c.must(east, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "acme", Home: east}}})
-	c.must(east, put("acme", "b", "1", ""))
-
-	c.restartWith(west, nil)
-	c.converge()
-	for _, region := range []pb.Region{east, west} {
-		c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "0", ""))
-		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", early))
-		c.expect(pb.Code_CODE_LOST, region, get("acme", "a", late))
+			c.restartWith(west, nil)
+			c.converge()
+			for _, region := range []pb.Region{east, west} {
+				c.must(region, get("acme", "a", early))
+				c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "0", ""))
+				c.expect(pb.Code_CODE_LOST, region, get("acme", "a", late))
+			}
+		})
 	}
 }
 
