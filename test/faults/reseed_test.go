@@ -1,7 +1,11 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewell.dev/homeport/internal/history"
@@ -127,6 +131,68 @@ func TestReseedARegionThatStayedAwayPastTheBudget(t *testing.T) {
 		t.Errorf("East still had its disks: %v", report)
 	}
 	r.requireStranded(eastShop, last)
+}
+
+// outgrowBudget has a survivor write until it abandons the logs of the tenants' shards, and until a
+// snapshot of each has many pieces.
+func (r *run) outgrowBudget(survivor pb.Region, tenants []string) {
+	r.t.Helper()
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 200<<10)
+	for _, tenant := range tenants {
+		for i := range 8 {
+			_, _ = random.Read(noise)
+			r.write(survivor, tenant, put(fmt.Sprint("bulk-", i), fmt.Sprintf(`"%x"`, noise)))
+		}
+	}
+	for _, tenant := range tenants {
+		fromStart := &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{
+			Origin: survivor, Shard: pb.ShardOf(tenant, 8), After: new(uint64(1)), Limit: 1,
+		}}}
+		r.until(survivor, fromStart, "trims its log", func(c *history.Call) bool { return c.Code() == pb.Code_CODE_TRIMMED })
+	}
+}
+
+// East's disks were never harmed, and are the only copy of its records once West is gone.
+func TestTheSurvivorDiesForGoodDuringAReseed(t *testing.T) {
+	r := start(t, local.Options{Settings: []string{"log-budget=1MiB", "log-retention=2s"}})
+	safe := map[string]string{}
+	for _, tenant := range allTenants(east) {
+		safe[tenant] = r.writeToBoth(east, tenant, put("safe", "1")).Token
+	}
+	_, restartEast := r.loseEast()
+	r.writesAll(west, allTenants(east)...)
+	r.outgrowBudget(west, allTenants(east))
+	restartEast()
+	r.eventually("a snapshot begins to arrive", func() error {
+		logged := func(node string) bool { return strings.Contains(r.cluster.LogTail(node, 1000), "PHASE_SEEDING") }
+		if !slices.ContainsFunc(r.nodes("east"), logged) {
+			return errors.New("no node has logged that")
+		}
+		return nil
+	})
+	whole := together(r.loseDisks(west), r.Fault(history.Rivals, "west"))
+	restartWest := r.wipe("west")
+
+	r.linkDown(east)
+	r.must(east, confirmDown(west))
+	r.decided(east)
+	for tenant, token := range safe {
+		r.eventually("east serves "+tenant, func() error {
+			r.Ask(east, vouch("disks"))
+			if call := r.Ask(east, read(tenant, "safe", token)); !call.OK() {
+				return errors.New(call.String())
+			}
+			return nil
+		})
+	}
+	r.writesAll(east, slices.Concat(allTenants(east), allTenants(west))...)
+	r.status(east, "has told the witness", func(s *pb.StatusResponse) bool { return s.Witness == "up" })
+	restartWest()
+	r.settled()
+	whole()
+	if report := r.finish(); report.Lost == 0 {
+		t.Errorf("the re-seed ended before West died: %v", report)
+	}
 }
 
 func TestAReseedOutlivesItsNodes(t *testing.T) {
