@@ -123,6 +123,19 @@ var mutants = []mutant{
 		[]edit{{"mirror/reseed.go", "if first > s.shard.Account().Log(origin).End {", "if true {"}},
 		catcher{"internal/core", "TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded"},
 	},
+	{
+		"wipe a shard before its snapshot is whole",
+		[]edit{{"shard/staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
+			c.deleteRange(c.span())
+			c.tenants.reload(&c.source, c.shard.ID, c.here)
+			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
+		simulator,
+	},
+	{
+		"switch to a snapshot that lacks the salvage",
+		[]edit{{"shard/staging.go", "case a.SalvagedBy(s.State.Account):", "case true:"}},
+		catcher{"internal/core/shard", "TestASnapshotThatLacksTheSalvageReplacesNothing"},
+	},
 
 	// P2 One writer
 	{

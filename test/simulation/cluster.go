@@ -76,7 +76,7 @@ func (r *run) config(p *process) core.Config {
 		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes - cacheBytes, CacheBytes: cacheBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover,
-		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries,
+		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
 		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	for _, near := range r.nodes[p.region()] {

@@ -105,6 +105,7 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	r.log = r.world.Log()
 	r.setting = drawSetting(r.plan)
 	r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
+	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
 	r.network = newNetwork(r.world)
 	r.cluster = newCluster(r)
 	r.clients = newClients(r, seed)
@@ -146,14 +147,15 @@ func (r *run) form() {
 
 // suffer runs the clients through the plan of faults, until the last has been undone.
 func (r *run) suffer() {
+	r.watch()
+	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
+	r.clients.start()
+	r.orphanReseed(rand.New(rand.NewPCG(r.seed, 21)))
 	r.planFaults()
 	r.planChores()
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
-	r.watch()
-	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
-	r.clients.start()
 	r.world.Run(r.duration)
 	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })
 	r.world.Run(2 * time.Second)

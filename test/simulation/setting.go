@@ -18,6 +18,8 @@ type setting struct {
 	logBudgetBytes                  uint64
 	// undoStepEntries is zero for the usual step, which undoes all that a run strands.
 	undoStepEntries uint32
+	// pieceBytes is zero for the usual piece of a snapshot, which holds all that a run writes.
+	pieceBytes int
 
 	// duration is how long faults go on starting, and faultGap the mean time between two.
 	duration, faultGap time.Duration
@@ -60,6 +62,9 @@ func (s setting) String() string {
 	}
 	if s.undoStepEntries != 0 {
 		mode += fmt.Sprintf(", undo in steps of %d", s.undoStepEntries)
+	}
+	if s.pieceBytes != 0 {
+		mode += fmt.Sprintf(", snapshots in pieces of %d bytes", s.pieceBytes)
 	}
 	var kinds []string
 	for _, kind := range s.kinds {

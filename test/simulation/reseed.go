@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/history"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The plan of faults always brings a region back with its disks, unless the other is whole. This file
+// has the one story in which a region is gone for good while the other is in the middle of a re-seed.
+
+// drawPieceBytes makes most runs send a snapshot in several pieces, so that faults strike between them.
+// It has its own random numbers, as planBadLinks has.
+func drawPieceBytes(r *rand.Rand) int { return pick(r, 0, 1<<10, 2<<10, 8<<10) }
+
+// orphanReseed opens half the runs whose survivor would abandon its log. One region stays away past the
+// log's budget, and the survivor loses its disks while it sends the snapshots. The history declares
+// only that loss, so the checker demands every write that the returning region held.
+func (r *run) orphanReseed(plan *rand.Rand) {
+	if r.logBudgetBytes != tinyBudgetBytes || r.twoSites || r.manualFailover || plan.IntN(2) == 0 {
+		return
+	}
+	f := &fault{run: r, rand: plan, region: pick(plan, regions[:]...)}
+	r.world.Run(2 * time.Second) // so that there is something to lose
+	if !f.stayAwayPastBudget() {
+		return
+	}
+	// A shard whose snapshot is one piece is never seen half way.
+	seeding := func(s *shard.Shard) bool { return s.Account().Phase == ownership.Phase_PHASE_SEEDING }
+	if r.world.RunUntil(10*time.Second, func() bool { return r.anyReplica(f.region, seeding) }) {
+		r.world.Run(between(plan, 0, pick(plan, 50*time.Millisecond, time.Second)))
+		f.loseSurvivor()
+	}
+	r.awaitSettled("the re-seed")
+}
+
+// awaitSettled is awaitRest while clients still write.
+func (r *run) awaitSettled(after string) {
+	r.await("a settlement after "+after, func() error { return history.Settled(r.clients.ask) })
+}
+
+func (r *run) anyReplica(region pb.Region, matches func(*shard.Shard) bool) bool {
+	return slices.ContainsFunc(r.running(region), func(p *process) bool {
+		return slices.ContainsFunc(slices.Collect(p.core.Copies), matches)
+	})
+}
+
+// stayAwayPastBudget keeps the region down until the survivor has abandoned the log of some shard.
+func (f *fault) stayAwayPastBudget() bool {
+	down := f.note("down", f.region.Name())
+	for _, p := range f.nodes[f.region] {
+		f.kill(p, true)
+	}
+	ok := f.await("the end of the log's budget", func() error {
+		abandoned := func(s *shard.Shard) bool { // it has trimmed its own takeover
+			a := s.Account()
+			return a.CutOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
+		}
+		if !f.anyReplica(f.region.Other(), abandoned) {
+			return errors.New("the survivor keeps every log")
+		}
+		return nil
+	})
+	down.End = f.world.Now()
+	for _, p := range f.nodes[f.region] {
+		f.revive(p)
+	}
+	return ok
+}
+
+// loseSurvivor destroys the survivor's disks, follows the runbook, and then starts the survivor empty.
+func (f *fault) loseSurvivor() {
+	survivor := f.region.Other()
+	faults := []*history.Fault{f.note(history.LostDisks, survivor.Name()), f.note(history.Rivals, survivor.Name())}
+	f.truth.disksLost[survivor] = f.world.Now()
+	for _, p := range f.nodes[survivor] {
+		f.kill(p, true)
+		p.swapDisk(true)
+	}
+	f.await("a takeover from a survivor that is gone", func() error {
+		if f.witnessHeardOfReign(f.region) {
+			return nil
+		}
+		return errors.New(f.clients.record(f.clients.ask(f.region, failover(survivor, true))).String())
+	})
+	f.await("the end of the re-seeds", func() error {
+		if !f.anyReplica(f.region, func(s *shard.Shard) bool { return s.Account().AwaitsSeed() }) {
+			return nil
+		}
+		return errors.New(f.clients.record(f.clients.ask(f.region, vouchForDisks())).String())
+	})
+	for _, p := range f.nodes[survivor] {
+		f.revive(p)
+	}
+	f.world.Run(time.Second)
+	f.awaitSettled("the survivor's return")
+	for _, fault := range faults {
+		fault.End = f.world.Now()
+	}
+}
