@@ -15,6 +15,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
+- [A re-seed keeps the old records](a-re-seed-keeps-the-old-records.md): two banks of keys, one switch, and a few shards at a time
 - [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
 
 ## Speed and size
