@@ -174,7 +174,12 @@ func TestTheSurvivorDiesForGoodDuringAReseed(t *testing.T) {
 	restartWest := r.wipe("west")
 
 	r.linkDown(east)
-	r.must(east, confirmDown(west))
+	r.until(east, confirmDown(west), "accepts the failover", func(c *history.Call) bool {
+		if c.Code() == pb.Code_CODE_CONFLICT { // West was gone before it had confirmed East's restart
+			r.Ask(east, vouch("region"))
+		}
+		return c.OK()
+	})
 	r.decided(east)
 	for tenant, token := range safe {
 		r.eventually("east serves "+tenant, func() error {

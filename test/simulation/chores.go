@@ -32,8 +32,8 @@ func changeNode(p *process, change string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: p.name, Change: change}}}
 }
 
-func vouchForDisks() *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}}
+func vouchFor(what string) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
 }
 
 // drainNode moves a node's copies away, if the region can spare it, and later puts it back to work.
@@ -63,7 +63,7 @@ func (r *run) vouchForSurvivors() {
 		}
 		if r.destroyed[region] != nil && slices.ContainsFunc(r.nodes[region], crashed) {
 			r.world.Run(3 * time.Second) // so that every node that is coming back is known to be up
-			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouchForDisks())))
+			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouchFor("disks"))))
 		}
 	}
 }

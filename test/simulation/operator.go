@@ -146,7 +146,7 @@ func (f *fault) vouch() {
 	f.lasts = between(f.rand, 0, time.Second)
 	f.down(f.nodes[f.region]...)
 	f.later(between(f.rand, 3*time.Second, 6*time.Second), func() {
-		f.order(f.region, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "region", AcceptRisk: true}}})
+		f.order(f.region, vouchFor("region"))
 	})
 }
 

@@ -87,13 +87,17 @@ func (f *fault) loseSurvivor() {
 		if f.witnessHeardOfReign(f.region) {
 			return nil
 		}
-		return errors.New(f.clients.record(f.clients.ask(f.region, failover(survivor, true))).String())
+		call := f.clients.record(f.clients.ask(f.region, failover(survivor, true)))
+		if call.Code() == pb.Code_CODE_CONFLICT { // the survivor was gone before it had confirmed the region's restart
+			f.clients.record(f.clients.ask(f.region, vouchFor("region")))
+		}
+		return errors.New(call.String())
 	})
 	f.await("the end of the re-seeds", func() error {
 		if !f.anyReplica(f.region, func(s *shard.Shard) bool { return s.Account().AwaitsSeed() }) {
 			return nil
 		}
-		return errors.New(f.clients.record(f.clients.ask(f.region, vouchForDisks())).String())
+		return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("disks"))).String())
 	})
 	for _, p := range f.nodes[survivor] {
 		f.revive(p)
