@@ -46,6 +46,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [HTTP without re-encoding](http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
 - [The console](the-console.md): showing the other region without needing it, and no framework
 - [Backups from outside](backups-from-outside.md): a tenant at one moment, with nothing held open for it
+- [What is checked can be restored](what-is-checked-can-be-restored.md): one deep document, and one high epoch, spoiled every backup
 - [A cluster on one machine](local-cluster.md): a link that can be cut without root, and no process left behind
 - [A first day](a-first-day.md): what tripped a new user and an operator who had only the documents
 

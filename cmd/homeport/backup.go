@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +20,10 @@ func backupCommand() *cobra.Command {
 		Long: `Replication copies a bad delete as faithfully as anything else; a backup is the way back. Each tenant is
 saved as it was after one of its writes, with all that was acknowledged before the backup began. The
 file is compressed and checksummed, and appears only once it is whole. It is not encrypted, and has
-neither the ledger nor the credentials.`,
-		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west",
-		Args:    cobra.ExactArgs(1),
+neither the ledger nor the credentials. For "-", the backup is written to standard output.`,
+		Example: "  homeport backup monday.backup\n  homeport backup acme.backup --tenant acme --region west\n" +
+			"  homeport backup - | gpg --encrypt --recipient ops > monday.backup.gpg",
+		Args: cobra.ExactArgs(1),
 	}
 	var tenants []string
 	tenantsFlag(command, &tenants)
@@ -29,13 +32,28 @@ neither the ledger nor the credentials.`,
 		if err != nil {
 			return err
 		}
-		totals, err := cluster.Backup(s.ctx, args[0], tenants)
-		if err != nil {
-			return fmt.Errorf("no backup was made: %w", err)
-		}
-		s.result(totals, "Saved %s in %s.", describeTotals(totals), args[0])
-		return nil
+		return s.backUp(cluster, args[0], tenants)
 	})
+}
+
+func (s *session) backUp(cluster archive.Cluster, path string, tenants []string) error {
+	var totals archive.Totals
+	write := func(to io.Writer) (err error) {
+		totals, err = cluster.Backup(s.ctx, to, tenants)
+		return err
+	}
+	if path == "-" {
+		if err := cmp.Or(write(s.out), s.flush()); err != nil {
+			return fmt.Errorf("the backup is incomplete, and cannot be restored: %w", err)
+		}
+		s.note("Saved %s.", describeTotals(totals))
+		return nil
+	}
+	if err := archive.WriteFile(path, write); err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	s.result(totals, "Saved %s in %s.", describeTotals(totals), path)
+	return nil
 }
 
 func (s *session) archive() archive.Cluster {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/archive"
 )
 
@@ -30,7 +32,10 @@ those made since, as new writes that replicate like any others. No epoch goes ba
 one it has, and a missing tenant is created above the backup's.
 
 A tenant is restored in several commits, so stop its writers first. It is safe to repeat. To fetch a
-few records back, restore the tenant under another name with --as, and copy them.`,
+few records back, restore the tenant under another name with --as, and copy them.
+
+A tenant that cannot be restored is named, and the command fails, but only after restoring the others.
+For "-", the backup is read from standard input into a temporary file; that needs --yes.`,
 		Example: `  homeport restore monday.backup --dry-run
   homeport restore monday.backup --tenant acme
   homeport restore monday.backup --tenant acme --as acme.monday`,
@@ -45,13 +50,13 @@ few records back, restore the tenant under another name with --as, and copy them
 }
 
 func (f *restoreFlags) run(s *session, path string) error {
-	file, err := os.Open(path)
+	file, err := openBackup(path, s.in)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	s.note("Checking %s.", path)
-	backup, err := archive.Check(file)
+	backup, err := archive.Check(file, f.tenants...)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -59,22 +64,53 @@ func (f *restoreFlags) run(s *session, path string) error {
 	if err != nil {
 		return err
 	}
-	plan := describeRestore(backup, targets, planned)
+	plan, leftOut := describeRestore(backup, targets, planned), unusable(backup)
 	if f.dryRun {
 		s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
-		return nil
+		return leftOut
 	}
 	s.note("%s", plan)
+	if leftOut != nil {
+		s.note("Warning: %v", leftOut)
+	}
 	if err := s.confirm(*f.yes, "restore"); err != nil {
 		return err
 	}
 	totals, err := s.archive().Restore(s.ctx, backup, targets)
 	if err != nil {
-		return fmt.Errorf("the restore stopped after %s; run it again to finish it: %w", count(totals.Tenants, "tenant"), err)
+		return fmt.Errorf("%s of %s restored; mend the cause and run it again for the rest:\n%w",
+			number(totals.Tenants), count(planned.Tenants, "tenant"), errors.Join(err, leftOut))
 	}
 	s.result(totals, "Restored %s: %s put, %s deleted.",
 		count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
-	return nil
+	return leftOut
+}
+
+// openBackup copies standard input to a file without a name, since a backup is read twice.
+func openBackup(path string, stdin io.Reader) (*os.File, error) {
+	if path != "-" {
+		return os.Open(path)
+	}
+	file, err := os.CreateTemp("", "homeport-restore-*")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, stdin)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// unusable names the tenants that were asked for and cannot be restored.
+func unusable(backup *archive.Backup) error {
+	var flaws []error
+	for _, tenant := range slices.Sorted(maps.Keys(backup.Unusable)) {
+		flaws = append(flaws, fmt.Errorf("tenant %q cannot be restored from this backup: %w", tenant, backup.Unusable[tenant]))
+	}
+	return errors.Join(flaws...)
 }
 
 // chooseTargets maps the backup's tenants that are to be restored to the names that they get.
@@ -82,12 +118,17 @@ func chooseTargets(backup *archive.Backup, tenants []string, as string) (targets
 	if as != "" && len(tenants) != 1 {
 		return nil, planned, errors.New("--as needs exactly one --tenant")
 	}
+	if refusal := validate.Tenant(cmp.Or(as, "unchanged")); refusal != nil {
+		return nil, planned, fmt.Errorf("--as: %w", refusal)
+	}
 	if len(tenants) == 0 {
 		tenants = slices.Collect(maps.Keys(backup.Records))
 	}
 	targets = map[string]string{}
 	for _, tenant := range tenants {
-		targets[tenant] = cmp.Or(as, tenant)
+		if backup.Unusable[tenant] == nil {
+			targets[tenant] = cmp.Or(as, tenant)
+		}
 	}
 	for tenant := range targets {
 		records, saved := backup.Records[tenant]

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,11 +33,15 @@ func (t *terminal) say(format string, args ...any) {
 	}
 }
 
+// lineBreaks can stand in JSON only between tokens, so removing them changes no value. To parse and
+// compact an answer instead would fail on a document that is nested as deep as the server allows.
+var lineBreaks = strings.NewReplacer("\n", "", "\r", "")
+
 // result prints a value as JSON, or says it in words.
 func (t *terminal) result(value any, format string, args ...any) {
 	t.say(format, args...)
 	if t.json {
-		fmt.Fprintf(t.out, "%s\n", oneLine(encode(value)))
+		fmt.Fprintf(t.out, "%s\n", lineBreaks.Replace(string(encode(value))))
 	}
 }
 

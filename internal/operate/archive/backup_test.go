@@ -2,11 +2,9 @@ package archive
 
 import (
 	"bytes"
-	"io"
 	"maps"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,16 +18,8 @@ var awkward = map[string][]byte{
 }
 
 func smallBackup(t testing.TB) []byte {
-	var file bytes.Buffer
-	err := sealed(&file, time.Now(), func(w io.Writer) error {
-		text := appendTenant(nil, pb.West, &snapshot.Snapshot{Tenant: "acme", Records: awkward})
-		_, err := w.Write(appendTenant(text, pb.East, &snapshot.Snapshot{Tenant: "empty"}))
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return file.Bytes()
+	text := appendTenant(nil, pb.West, &snapshot.Snapshot{Tenant: "acme", Records: awkward})
+	return backupOf(t, appendTenant(text, pb.East, &snapshot.Snapshot{Tenant: "empty"}))
 }
 
 func contents(file []byte) (map[string]map[string][]byte, error) {

@@ -116,7 +116,6 @@ func (c Cluster) ensure(ctx context.Context, l *line) (*pb.Tenant, error) {
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return t, err
 	}
-	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: l.Epoch}
-	response, err := c.Client.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+	response, err := c.Client.Do(ctx, l.request())
 	return response.GetCreateTenant().GetTenant(), err
 }

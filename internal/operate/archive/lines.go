@@ -9,9 +9,12 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"slices"
+	"unicode/utf8"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -21,17 +24,47 @@ const longestLine = 8 * limits.RecordBytes
 
 // line is a record if it has a key, and otherwise a tenant.
 type line struct {
-	Tenant string `json:"tenant"`
+	Tenant string
 
-	Home  string `json:"home"`
-	Epoch uint32 `json:"epoch"`
-	Seq   uint64 `json:"seq"`
+	Home       string
+	Epoch, Seq uint64
 
-	Key   string          `json:"key"`
-	Value json.RawMessage `json:"value"`
-	Text  string          `json:"text"`
+	Key   string
+	Value json.RawMessage
+	Text  string
 
 	home pb.Region
+}
+
+// member returns where a member of a line's object is decoded to, or nil if lines have none of that name.
+func (l *line) member(name json.Token) any {
+	switch name {
+	case "tenant":
+		return &l.Tenant
+	case "home":
+		return &l.Home
+	case "epoch":
+		return &l.Epoch
+	case "seq":
+		return &l.Seq
+	case "key":
+		return &l.Key
+	case "value":
+		return &l.Value
+	case "text":
+		return &l.Text
+	}
+	return nil
+}
+
+// request returns what a line asks of the cluster.
+func (l *line) request() *pb.Request {
+	if l.Key != "" {
+		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: l.Tenant, Ops: []*pb.Op{{Key: l.Key, Value: l.Value}}}}}
+	}
+	// A tenant that was itself created above the highest AfterEpoch has an epoch that the field cannot hold.
+	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: uint32(min(l.Epoch, math.MaxUint32))}
+	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}}
 }
 
 // appendTenant needs to escape no name, since names have only plain characters.
@@ -48,18 +81,41 @@ func appendTenant(b []byte, home pb.Region, s *snapshot.Snapshot) []byte {
 	return b
 }
 
-// parseLine leaves a record's document in Value, however it was given.
+// decode reads a line's object one member at a time. encoding/json allows 10,000 levels of nesting,
+// and so does the server in a document. Decoded whole, the line around such a document would have 10,001.
+func (l *line) decode(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if first, _ := decoder.Token(); first != json.Delim('{') {
+		return errors.New("it is not a JSON object")
+	}
+	for decoder.More() {
+		name, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		into := l.member(name)
+		if into == nil {
+			return fmt.Errorf("it has the unknown member %.50q", name)
+		}
+		if err := decoder.Decode(into); err != nil {
+			return fmt.Errorf("%q: %w", name, err)
+		}
+	}
+	if last, _ := decoder.Token(); last != json.Delim('}') || len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+		return errors.New("it does not end with its object")
+	}
+	return nil
+}
+
+// parseLine accepts only what the server's own validation accepts. It leaves a record's document in
+// Value, however it was given.
 func parseLine(text []byte) (*line, error) {
 	l := new(line)
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(l); err != nil {
-		return nil, err
-	}
-	var err error
+	err := l.decode(text)
 	switch {
-	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
-		err = errors.New("something follows its object")
+	case err != nil:
+	case !utf8.Valid(text):
+		err = errors.New("it is not UTF-8") // encoding/json has quietly replaced the bad bytes of a "text"
 	case l.Tenant == "":
 		err = errors.New(`it has no "tenant"`)
 	case l.Key == "" && (l.Home == "" || l.Value != nil || l.Text != ""):
@@ -71,7 +127,13 @@ func parseLine(text []byte) (*line, error) {
 	case l.Value == nil:
 		l.Value = []byte(l.Text)
 	}
-	return l, err
+	if err != nil {
+		return nil, err
+	}
+	if refusal := validate.Request(l.request()); refusal != nil {
+		return nil, refusal
+	}
+	return l, nil
 }
 
 // zstdMagic begins every backup.

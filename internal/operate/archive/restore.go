@@ -2,11 +2,12 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,15 +15,22 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// mostFailures is how many tenants may fail before a restore stops. So many have a common cause, such
+// as a cluster that is down, and each may take half a minute to fail.
+const mostFailures = 100
+
 // Restore makes tenants' records what they are in the backup. The map says which tenants, and under
-// what name each. Only what differs is written, so a restore that stopped is finished by repeating it.
+// what name each. One tenant's failure does not stop the others; the error names each that failed.
+// Only what differs is written, so a restore that stopped is finished by repeating it.
 func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (Totals, error) {
 	reader, err := snapshot.NewReader(ctx, c.Client)
 	if err != nil {
 		return Totals{}, err
 	}
 	done := counter{progress: c.Progress}
-	working, ctx := errgroup.WithContext(ctx)
+	var mu sync.Mutex
+	var failures []error
+	var working errgroup.Group
 	working.SetLimit(tenantsAtOnce)
 	err = b.tenants(func(own *line, records map[string][]byte) bool {
 		if name, wanted := as[own.Tenant]; wanted {
@@ -30,15 +38,19 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 			target.Tenant = name
 			working.Go(func() error {
 				if err := c.restoreTenant(ctx, reader, &target, records, &done); err != nil {
-					return fmt.Errorf("tenant %s: %w", name, err)
+					mu.Lock()
+					defer mu.Unlock()
+					failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
 				}
 				return nil
 			})
 		}
-		return ctx.Err() == nil
+		mu.Lock()
+		defer mu.Unlock()
+		return ctx.Err() == nil && len(failures) < mostFailures
 	})
-	err = cmp.Or(working.Wait(), err)
-	return done.totals, err
+	err = errors.Join(working.Wait(), err)
+	return done.totals, errors.Join(append(failures, err)...)
 }
 
 func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter) error {

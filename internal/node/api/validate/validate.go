@@ -146,6 +146,9 @@ func validCredentialName(name string) *pb.Error {
 		That(name != auth.Bootstrap, "the bootstrap token is set in each node's configuration; change it there"))
 }
 
+// Tenant refuses a name that no tenant can have.
+func Tenant(name string) *pb.Error { return validName("tenant", name) }
+
 func validName(what, name string) *pb.Error {
 	if name == "" || name == "." || name == ".." || !nameLike(name) {
 		return Invalid(`a %s's name must be 1 to %d characters of A-Za-z0-9._:- other than "." and ".."`, what, limits.NameLength)

@@ -23,8 +23,9 @@ export function parseLedger(text) {
   return JSON.parse(quoted + text.slice(copied));
 }
 
-function endOfValue(tokens) {
-  for (let depth = 0; ;) {
+/** Reads on to the end of a value, of which `depth` brackets are open already. */
+function endOfValue(tokens, depth = 0) {
+  for (;;) {
     const { 0: token, index } = tokens.next().value;
     depth += nesting[token] ?? 0;
     if (depth === 0) return index + token.length;
@@ -46,6 +47,10 @@ export function indent(document) {
   return text;
 }
 
+// What lies below a longer path counts as one leaf. A megabyte of numbers nested 10,000 deep would
+// otherwise have half a million paths of 30 kB each.
+const longestPath = 120;
+
 /** Maps the path of each of a document's leaves, such as lines[0].crates, to its text. */
 function fieldsOf(document) {
   const fields = new Map();
@@ -57,8 +62,14 @@ function fieldsOf(document) {
     return /^"[\w-]+"$/.test(name) ? `${path}${path && '.'}${name.slice(1, -1)}` : `${path}[${name}]`;
   };
   let previous;
-  for (const [token] of tokensOf(document ?? '')) {
+  const tokens = tokensOf(document ?? '');
+  for (const { 0: token, index } of tokens) {
     const inside = open.at(-1);
+    if (nesting[token] > 0 && pathHere().length > longestPath) {
+      fields.set(pathHere(), document.slice(index, endOfValue(tokens, 1)));
+      previous = undefined;
+      continue;
+    }
     if (nesting[token] > 0) {
       open.push({ path: pathHere(), index: token === '[' ? 0 : undefined });
     } else if (nesting[token] < 0) {
