@@ -85,8 +85,10 @@ type waiting[T any] struct {
 	horizon uint32
 }
 
-// mostWaitingSights bounds what piles up behind a write whose outcome stays unknown.
-const mostWaitingSights = 1 << 19
+// mostWaitingSights bounds what piles up behind a write whose outcome stays unknown. It is
+// about 600 MB, and lasts the busiest tenant more than two minutes at three times the peak: under
+// shedding, one of its writes can stay unknown for as long as the overload lasts.
+const mostWaitingSights = 1 << 24
 
 // NewOrder returns the order of a tenant that both regions hold up to the start. With two sites and
 // no witness, a deposed region may go on acknowledging until it hears of the takeover.
