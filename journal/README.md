@@ -40,6 +40,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The stale return](the-stale-return.md): a deadline of its own, and an undo that does less
 - [A busy tenant, and a slow load](a-busy-tenant.md): two limits that looked like the machines' and were our own
 - [The client](client-and-packets.md): few packets, and no timer for each call
+- [The client finds the living region](finding-the-living-region.md): a generator that is told nothing, and writes that wait without asking
 
 ## Interfaces
 
