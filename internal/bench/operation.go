@@ -20,6 +20,8 @@ type operation struct {
 	region   pb.Region
 	// bystander marks a tenant that is not hot in a phase that has some.
 	bystander bool
+	// batch marks a commit of several records.
+	batch bool
 }
 
 func (o *operation) far() bool { return o.region != o.tenant.owner() }
@@ -57,6 +59,7 @@ var codeNames = func() map[pb.Code]string {
 
 func (o *operation) record(series results.Series, how outcome, code string) {
 	o.run.recorder.add(o.tenant.rank, sample{
-		series: series, intended: o.intended, answered: o.run.now(), outcome: how, code: code, bystander: o.bystander,
+		series: series, intended: o.intended, answered: o.run.now(), outcome: how, code: code,
+		bystander: o.bystander, batch: o.batch,
 	})
 }

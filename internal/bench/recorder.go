@@ -28,7 +28,7 @@ type sample struct {
 	code               string // of a refusal
 	intended, answered time.Duration
 	outcome            outcome
-	bystander          bool
+	bystander, batch   bool
 }
 
 const gatherGap = 20 * time.Millisecond
@@ -93,14 +93,27 @@ func (rec *recorder) count(s *sample) {
 	if s.outcome != conditionFailed {
 		rec.time(second, s.series, s)
 	}
-	switch {
-	case s.bystander && s.series == results.Write && s.outcome == served:
-		rec.time(second, results.OthersWrite, s)
-	case s.bystander && s.series == results.Read:
-		rec.time(second, results.OthersRead, s)
-	}
+	rec.timeApart(second, s)
 	if s.answered < rec.length {
 		countAnswer(&rec.seconds[rec.secondOf(s.answered)], s)
+	}
+}
+
+// timeApart times an answered operation again, in the series that hold only a part of its own.
+func (rec *recorder) timeApart(second int, s *sample) {
+	if s.bystander && s.series == results.Read {
+		rec.time(second, results.OthersRead, s)
+	}
+	if s.series != results.Write || s.outcome != served {
+		return
+	}
+	if s.bystander {
+		rec.time(second, results.OthersWrite, s)
+	}
+	if s.batch {
+		rec.time(second, results.Batch, s)
+	} else {
+		rec.time(second, results.SingleWrite, s)
 	}
 }
 

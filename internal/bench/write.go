@@ -127,6 +127,7 @@ func (r *run) serialOf(t *tenant, key string) (uint32, bool) {
 }
 
 func (w *write) launch(op operation) {
+	op.batch = len(w.Keys) > 1
 	(&sending{operation: op, write: w, timed: true}).dispatch()
 	if w.repeatAtOnce {
 		w.repeat(op)

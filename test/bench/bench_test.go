@@ -53,7 +53,8 @@ func TestASecondRunReusesTheData(t *testing.T) {
 	for range 2 {
 		report := passes(t, config)
 		p := report.Phases[0]
-		if report.Unjudged > 0 || p.ServerCoresBusy == 0 || p.WriteMs.Count == 0 || p.ListMs.Count == 0 || p.LagMs.Count == 0 {
+		if report.Unjudged > 0 || p.ServerCoresBusy == 0 || p.SingleWriteMs.Count == 0 ||
+			p.BatchMs.Count == 0 || p.SingleWriteMs.Count+p.BatchMs.Count != p.WriteMs.Count || p.ListMs.Count == 0 || p.LagMs.Count == 0 {
 			t.Errorf("not everything was measured and judged: %+v", report)
 		}
 	}

@@ -56,6 +56,8 @@ type Phase struct {
 	FarTokenReadMs Percentiles `json:"far_token_read_ms"`
 	ListMs         Percentiles `json:"list_ms"`
 	LagMs          Percentiles `json:"lag_ms"`
+	SingleWriteMs  Percentiles `json:"single_write_ms,omitzero"`
+	BatchMs        Percentiles `json:"batch_ms,omitzero"`
 	OthersWriteMs  Percentiles `json:"others_write_ms,omitzero"`
 	OthersReadMs   Percentiles `json:"others_read_ms,omitzero"`
 
@@ -101,6 +103,7 @@ func (r *Raw) phase(i int) Phase {
 		WriteMs: percentiles(seconds, Write), ReadMs: percentiles(seconds, Read), FarWriteMs: percentiles(seconds, FarWrite),
 		TokenReadMs: percentiles(seconds, TokenRead, FarTokenRead), FarTokenReadMs: percentiles(seconds, FarTokenRead),
 		ListMs: percentiles(seconds, List), LagMs: percentiles(seconds, Lag),
+		SingleWriteMs: percentiles(seconds, SingleWrite), BatchMs: percentiles(seconds, Batch),
 		OthersWriteMs: percentiles(seconds, OthersWrite), OthersReadMs: percentiles(seconds, OthersRead),
 		GeneratorLateMs: percentiles(seconds, Lateness),
 		ServerCoresBusy: (r.cpuAt(to) - r.cpuAt(from)) / plan.Seconds,

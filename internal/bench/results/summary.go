@@ -46,7 +46,8 @@ func (p *Phase) summarize(w io.Writer) {
 		name string
 		Percentiles
 	}{
-		{"write", p.WriteMs}, {"far write", p.FarWriteMs}, {"read", p.ReadMs}, {"list", p.ListMs},
+		{"write", p.WriteMs}, {"  of one record", p.SingleWriteMs}, {"  of several", p.BatchMs},
+		{"far write", p.FarWriteMs}, {"read", p.ReadMs}, {"list", p.ListMs},
 		{"token read", p.TokenReadMs}, {"  of those, far", p.FarTokenReadMs}, {"lag", p.LagMs},
 		{"others' write", p.OthersWriteMs}, {"others' read", p.OthersReadMs}, {"generator's delay", p.GeneratorLateMs},
 	} {

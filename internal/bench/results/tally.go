@@ -28,6 +28,9 @@ const (
 	// OthersWrite and OthersRead leave out a phase's hot tenants.
 	OthersWrite Series = "others_write"
 	OthersRead  Series = "others_read"
+	// SingleWrite and Batch divide Write into the commits of one record and those of several.
+	SingleWrite Series = "single_write"
+	Batch       Series = "batch"
 	// Lateness is how long after its intended time the generator sent an operation.
 	Lateness Series = "lateness"
 )
