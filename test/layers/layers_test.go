@@ -30,7 +30,7 @@ var rows = [][]string{
 	{"core/lease"},
 	{"core/directory"},
 	{"core/replica", "core/packing", "core/call", "core/admission"},
-	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/usage"},
+	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"proto"},
 }
 

@@ -29,6 +29,7 @@ type comparison struct {
 type doubt struct {
 	term  uint64
 	whole bool
+	lossy bool
 }
 
 // suspect takes the copy out of Raft until it has compared logs.
@@ -105,7 +106,7 @@ func (g *Group) conclude(p picture, others []string) {
 	}
 	if doubtful {
 		term++ // ends any leadership that could go on without a Restart
-		g.doubt = doubt{term: term, whole: sound == 0}
+		g.doubt = doubt{term: term, whole: sound == 0, lossy: g.mayHaveLost(p.voters)}
 		g.owe(g.doubt)
 	}
 	g.logger().Debug("compared logs", "term", term, "floor", floor.index, "last", g.log.last().index, "doubt", doubtful)
@@ -116,6 +117,22 @@ func (g *Group) conclude(p picture, others []string) {
 	for _, node := range others {
 		g.sendReport(g.host.want(node), false)
 	}
+}
+
+// mayHaveLost reports whether a committed entry could be gone. Each was on two voters at least, so
+// that takes two which neither stayed up nor have proved that their disks are current.
+func (g *Group) mayHaveLost(voters []string) bool {
+	unproved := 0
+	for _, node := range voters {
+		r := g.answer(node)
+		if node == g.host.name {
+			r = g.report()
+		}
+		if !r.GetSound() && !r.GetIntact() {
+			unproved++
+		}
+	}
+	return unproved > 1
 }
 
 // awaitsPromotion reports whether a node does not know that it is a voter, and so will not campaign. If its
@@ -152,7 +169,7 @@ func (g *Group) found() bool {
 // carries its sender's doubt, so a leader learns of it with the votes that elect it.
 func (g *Group) owe(d doubt) {
 	if d.term > g.applied.RestartTerm {
-		g.owed = doubt{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole}
+		g.owed = doubt{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole, lossy: g.owed.lossy || d.lossy}
 	}
 }
 

@@ -39,7 +39,8 @@
 // If some other voter was not sound either, two may have forgotten the same entry. The copy is
 // then in doubt: it forces a new term, whose leader commits a Restart before anything else. A
 // disk that turns up later with the forgotten entries is erased (lineage.go), as is one that the
-// group went on without, on an operator's word (era.go).
+// group went on without, on an operator's word (era.go). The Restart says whether entries can really
+// have been lost, which is ruled out if the disks were proved current (watermark.go).
 //
 // # Invariants
 //

@@ -47,6 +47,7 @@ func (g *Group) erase(why string) {
 	}
 	g.logger().Info("erasing the copy", "because", why)
 	g.erasing = true
+	h.watermark.disarm()
 	g.abortIncoming()
 	g.stopRaft()
 	g.publish()

@@ -22,6 +22,7 @@ const (
 	identityFile   = "IDENTITY"
 	reserveFile    = "RESERVE"
 	copiesFolder   = "copies"
+	diskNameFile   = "copies/NAME" // see watermark.go
 	storeFolder    = "copies/store"
 	logFolder      = "copies/log"
 	incomingFolder = "copies/incoming" // snapshots and checkpoints on their way into the store

@@ -36,6 +36,7 @@ type Group struct {
 	sorting   bool
 
 	comparison
+	intact     bool // the watermark proved, as it opened, that it had forgotten nothing
 	campaignAt ticks
 	campaigns  int    // terms gone by without a leader
 	invitedTo  uint64 // the term that a leader last handed over to it

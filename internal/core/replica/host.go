@@ -28,6 +28,8 @@ type Config struct {
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.
 	Handicap func(GroupID) uint32
+	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
+	Watermark []byte
 }
 
 // Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.
@@ -41,6 +43,7 @@ type Host struct {
 	store      *store
 	logs       *logStore
 	syncer     syncer
+	watermark  watermark
 	turnaround turnaround
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
@@ -93,8 +96,9 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	if err != nil {
 		return nil, explain(err, c.Dir)
 	}
+	current := h.openWatermark()
 	for _, stored := range copies {
-		h.openGroup(stored)
+		h.openGroup(stored).intact = current
 	}
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
@@ -113,6 +117,7 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
+		h.watermark.disarm()
 		g = h.openGroup(h.emptyCopy(id))
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
@@ -178,6 +183,7 @@ func (h *Host) tick() {
 	h.m.After(tick, h.tick)
 
 	h.syncer.watch()
+	h.armWatermark()
 	h.watchSpeed()
 	h.eraseDamaged()
 	h.retireSegments()

@@ -41,6 +41,7 @@ type logStore struct {
 	waiting  []write    // for the next sync
 	retired  []*segment // to become spares after the next sync
 	written  location   // every record before it can be read from its file
+	replayed location   // where the log ended when it was opened
 	fresh    int        // bytes appended since segments were last retired
 
 	spares []*segment // oldest first; only a sync touches them

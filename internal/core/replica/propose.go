@@ -24,7 +24,7 @@ const (
 // The first byte of an entry's data says what it is. A new leader's first entry has no data.
 const (
 	kindProposals = 1 // each as a length and its bytes
-	kindRestart   = 2 // whether it is whole, and the nonce
+	kindRestart   = 2 // flagWhole and flagLossy, and the nonce
 	kindBranch    = 3 // a nonce
 )
 
@@ -74,10 +74,7 @@ func (g *Group) proposeRestart() {
 	if g.lead == nil || g.owed.term == 0 || g.owed.term > g.term() || g.lead.restarted {
 		return
 	}
-	data := []byte{kindRestart, 0}
-	if g.owed.whole {
-		data[1] = 1
-	}
+	data := []byte{kindRestart, byte(flagIf(g.owed.whole, flagWhole) | flagIf(g.owed.lossy, flagLossy))}
 	g.lead.restarted = g.node.Propose(binary.BigEndian.AppendUint64(data, g.host.m.Random()|1)) == nil
 	g.lead.branched = g.lead.branched || g.lead.restarted
 }
@@ -102,7 +99,7 @@ func restartIn(e *raftpb.Entry) *Restart {
 	if len(data) != 10 || data[0] != kindRestart {
 		return nil
 	}
-	return &Restart{Whole: data[1] == 1, Nonce: binary.BigEndian.Uint64(data[2:])}
+	return &Restart{Whole: data[1]&flagWhole != 0, Lossy: data[1]&flagLossy != 0, Nonce: binary.BigEndian.Uint64(data[2:])}
 }
 
 func appendProposals(entries []Entry, e *raftpb.Entry) []Entry {

@@ -55,6 +55,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	if len(s.segments) > 0 {
 		last = s.segments[len(s.segments)-1]
 	}
+	s.replayed = location{segment: last.number, offset: last.size}
 	s.written = location{segment: s.startSegment(last).number}
 	for id, l := range r.logs {
 		if r.first[id] != l.head.BaseIndex+1 {

@@ -16,7 +16,7 @@ func (g *Group) report() *replicapb.Report {
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
-		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Elected: g.lead != nil,
+		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing, Elected: g.lead != nil,
 	}
 }
 

@@ -68,6 +68,8 @@ type Restart struct {
 	Nonce uint64
 	// Whole says that no voter stayed up throughout.
 	Whole bool
+	// Lossy says that it could not be proved that the group still has every entry that it had committed.
+	Lossy bool
 }
 
 // Status is one copy's standing in its group.

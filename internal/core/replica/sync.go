@@ -99,6 +99,7 @@ func (s *syncer) start() {
 	}, func(err error) {
 		h.must(err, "syncing the log")
 		synced()
+		h.watermark.raise(h.logs.written)
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		s.judge(ended.Sub(began))
 		h.turnaround.add(h.m.Now().Sub(began))

@@ -29,6 +29,7 @@ const (
 	flagReject
 	flagSound
 	flagWhole
+	flagLossy
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -47,7 +48,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 		return appendBytesField(appendNumbers(b, uint64(e.group), flagReport), codec.Encode(e.report))
 	}
 	m := e.message
-	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole)
+	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole) | flagIf(e.doubt.lossy, flagLossy)
 	b = appendNumbers(b, uint64(e.group), flags, e.era, uint64(e.mark), e.doubt.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
@@ -66,7 +67,7 @@ func (d *decoder) envelope() envelope {
 		return e
 	}
 	e.era, e.mark, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
-	e.doubt = doubt{term: d.number(), whole: flags&flagWhole != 0}
+	e.doubt = doubt{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 
 	v := &struct {
 		raftpb.Message

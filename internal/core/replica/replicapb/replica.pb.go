@@ -385,6 +385,8 @@ type Report struct {
 	Suspect        bool     `protobuf:"varint,11,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	Sound          bool     `protobuf:"varint,12,opt,name=sound,proto3" json:"sound,omitempty"`
 	Leading        bool     `protobuf:"varint,13,opt,name=leading,proto3" json:"leading,omitempty"`
+	// Its disk was proved to hold all that it had ever acknowledged. See watermark.go.
+	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected       bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -522,6 +524,13 @@ func (x *Report) GetSound() bool {
 func (x *Report) GetLeading() bool {
 	if x != nil {
 		return x.Leading
+	}
+	return false
+}
+
+func (x *Report) GetIntact() bool {
+	if x != nil {
+		return x.Intact
 	}
 	return false
 }
@@ -1022,7 +1031,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xe8\x03\n" +
+	"heirNonces\"\x80\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -1040,7 +1049,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
-	"\aleading\x18\r \x01(\bR\aleading\x12\x18\n" +
+	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
+	"\x06intact\x18\x1e \x01(\bR\x06intact\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\"\xe4\x01\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +

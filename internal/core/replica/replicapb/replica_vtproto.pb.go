@@ -137,6 +137,7 @@ func (m *Report) CloneVT() *Report {
 	r.Suspect = m.Suspect
 	r.Sound = m.Sound
 	r.Leading = m.Leading
+	r.Intact = m.Intact
 	r.Elected = m.Elected
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Roster, len(rhs))
@@ -604,6 +605,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Intact {
+		i--
+		if m.Intact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Elected {
 		i--
@@ -1341,6 +1354,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingLineage)*4)) + len(m.PendingLineage)*4
 	}
 	if m.Elected {
+		n += 3
+	}
+	if m.Intact {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2635,6 +2651,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Elected = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Intact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
