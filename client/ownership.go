@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -89,6 +90,22 @@ func (c *Client) Vouch(ctx context.Context, what string) error {
 func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
 	return response.GetListTakeovers().GetItems(), err
+}
+
+// Losses returns the times at which acknowledged writes may have been lost, cleared ones included.
+func (c *Client) Losses(ctx context.Context) ([]*pb.Loss, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
+	return response.GetListLosses().GetItems(), err
+}
+
+// ClearLosses ends the alarm for these losses, in both regions. They stay in the list. It is safe to repeat.
+func (c *Client) ClearLosses(ctx context.Context, ids ...string) error {
+	for page := range slices.Chunk(ids, limits.PageItems) {
+		if _, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: page}}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Stranded yields the ledger. An empty tenant or a zero state means any.

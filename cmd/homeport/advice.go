@@ -11,7 +11,7 @@ var advice = map[pb.Code]string{
 	pb.Code_CODE_FORBIDDEN:         "Set HOMEPORT_TOKEN to a token that may do this.",
 	pb.Code_CODE_TENANT_NOT_FOUND:  "`homeport tenant list` shows the tenants, and `homeport tenant create` makes one.",
 	pb.Code_CODE_STRANDED:          "`homeport stranded list` shows it once its region is back.",
-	pb.Code_CODE_LOST:              "`homeport takeovers` shows what was lost.",
+	pb.Code_CODE_LOST:              "`homeport losses --all` shows when writes were lost.",
 	pb.Code_CODE_DISK_FULL:         "`homeport node list` shows the disks; see docs/runbooks/disk-filling.md.",
 	pb.Code_CODE_OWNER_UNREACHABLE: seeStatus,
 	pb.Code_CODE_FENCED:            seeStatus,

@@ -29,7 +29,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 
 	group(root, "Operate it:",
 		statusCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
-		vouchCommand(), operationsCommand(), takeoversCommand(), strandedCommand(), verifyCommand(),
+		vouchCommand(), operationsCommand(), takeoversCommand(), lossesCommand(), strandedCommand(), verifyCommand(),
 		credentialCommand(), auditCommand(), backupCommand(), restoreCommand())
 
 	group(root, "Read and write:",

@@ -54,8 +54,10 @@ var findings = []finding{
 		func(r, _ *status) bool { return r.GetLink().GetLagSeconds() > caughtUp }},
 }
 
-// risks cost clients nothing yet, but leave no room for a second fault.
+// risks do not keep the regions from serving, but need an operator all the same.
 var risks = []finding{
+	{"possible-loss", "But %[1]s lists writes that may have been lost.",
+		func(r, _ *status) bool { return r.LossesOpen > 0 }},
 	{"disk-lost", "But not every node of %[1]s answers.",
 		func(r, _ *status) bool { return len(r.NodesSilent) > 0 }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",

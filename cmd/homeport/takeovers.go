@@ -23,8 +23,7 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		}
 		for _, t := range takeovers {
 			for _, w := range t.LossWindows {
-				s.say("Loss window in term %d: log %s after offset %d, from %s to %s",
-					t.Term, w.Log, w.AfterOffset, moment(w.FromUnixMs), moment(w.ToUnixMs))
+				s.say("Loss window in term %d: %s", t.Term, describeWindow(w))
 			}
 		}
 		return nil

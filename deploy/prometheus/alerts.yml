@@ -59,6 +59,13 @@ groups:
           summary: "{{ $value }} stranded writes wait for a decision."
           runbook: docs/runbooks/reconciling.md
 
+      - alert: HomeportPossibleLoss
+        expr: max(homeport_region_losses_open) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Acknowledged writes may have been lost, in {{ $value }} loss windows."
+          runbook: docs/runbooks/possible-loss.md
+
       - alert: HomeportWitnessDown
         expr: min by (site) (homeport_region_witness{state="down"}) == 1
         for: 5m

@@ -31,6 +31,19 @@ tests:
           - exp_labels: {severity: page, site: west}
             exp_annotations: {summary: "west has taken over the other region's tenants.", runbook: docs/runbooks/region-died.md}
 
+  - name: a possible loss pages until it is cleared
+    interval: 1m
+    input_series:
+      - {series: 'homeport_region_losses_open{site="east",instance="e0"}', values: 0x2 48x5 0x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HomeportPossibleLoss}
+      - eval_time: 4m
+        alertname: HomeportPossibleLoss
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Acknowledged writes may have been lost, in 48 loss windows.", runbook: docs/runbooks/possible-loss.md}
+      - {eval_time: 11m, alertname: HomeportPossibleLoss}
+
   - name: one node's view alone raises nothing about its region
     interval: 1m
     input_series:

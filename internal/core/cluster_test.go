@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
@@ -29,11 +30,13 @@ type cluster struct {
 }
 
 type node struct {
-	name    string
-	peer    machine.Peer
-	disk    *vfs.MemFS
-	machine *sim.Machine
-	core    *core.Core
+	name string
+	peer machine.Peer
+	disk *vfs.MemFS
+	// watermark is the machine's memory, which a power loss clears.
+	watermark [replica.WatermarkBytes]byte
+	machine   *sim.Machine
+	core      *core.Core
 }
 
 func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
@@ -88,6 +91,7 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *vfs.MemFS) {
 		config.Far = append(config.Far, c.nodes[region.Other()][i].peer.Address)
 	}
 	config.Traffic = func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: n.name} }
+	config.Watermark = n.watermark[:]
 	var err error
 	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
 	if n.core, err = core.Start(n.machine, config); err != nil {
@@ -106,6 +110,12 @@ func (n *node) synced() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{
 
 // kill cuts the node's power.
 func (n *node) kill() {
+	n.crash()
+	clear(n.watermark[:])
+}
+
+// crash ends the process, and leaves the machine running.
+func (n *node) crash() {
 	if !n.machine.Dead() {
 		n.machine.Kill()
 		n.disk = n.synced()

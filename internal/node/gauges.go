@@ -107,6 +107,7 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_tenants", "Tenants that the region holds.", float64(status.Tenants))
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
 	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
+	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
 	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", lag(status.Link))

@@ -19,6 +19,7 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
@@ -26,6 +27,7 @@ import (
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/pace"
 	"tidewell.dev/homeport/internal/system/quiet"
+	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/internal/system/threads"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -103,8 +105,12 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	if n.clientTLS() {
 		url = "https://" + n.HTTP
 	}
+	watermark, err := shm.Map(c.Data, replica.WatermarkBytes)
+	if err != nil {
+		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
+	}
 	return core.Start(p, core.Config{
-		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data,
+		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, Watermark: watermark,
 		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,

@@ -811,11 +811,12 @@ func (x *Takeover) GetUnixMs() int64 {
 
 // LossWindow says that what a log held past an offset is gone, except for what the ledger has.
 type LossWindow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	AfterOffset   uint64                 `protobuf:"varint,2,opt,name=after_offset,json=afterOffset,proto3" json:"after_offset,omitempty"`
-	FromUnixMs    int64                  `protobuf:"varint,3,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
-	ToUnixMs      int64                  `protobuf:"varint,4,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Log         string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	AfterOffset uint64                 `protobuf:"varint,2,opt,name=after_offset,json=afterOffset,proto3" json:"after_offset,omitempty"`
+	// Zero if it is not known when the window began. It is never after to_unix_ms.
+	FromUnixMs    int64 `protobuf:"varint,3,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	ToUnixMs      int64 `protobuf:"varint,4,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +879,228 @@ func (x *LossWindow) GetToUnixMs() int64 {
 	return 0
 }
 
+// Loss says that writes which one shard acknowledged may be gone. It raises an alarm until it is cleared.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The region that acknowledged them.
+	Region Region `protobuf:"varint,2,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
+	// "restart": most of the shard's replicas restarted, and could not prove that their disks were current.
+	// "reseed": the shard found that its disks were old or empty.
+	Cause string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Its to_unix_ms is zero for a moment after the restart.
+	Window        *LossWindow `protobuf:"bytes,4,opt,name=window,proto3" json:"window,omitempty"`
+	Cleared       bool        `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	ClearedBy     string      `protobuf:"bytes,6,opt,name=cleared_by,json=clearedBy,proto3" json:"cleared_by,omitempty"`
+	ClearedUnixMs int64       `protobuf:"varint,7,opt,name=cleared_unix_ms,json=clearedUnixMs,proto3" json:"cleared_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Loss) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Loss) GetRegion() Region {
+	if x != nil {
+		return x.Region
+	}
+	return Region_REGION_UNSPECIFIED
+}
+
+func (x *Loss) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Loss) GetWindow() *LossWindow {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *Loss) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
+func (x *Loss) GetClearedBy() string {
+	if x != nil {
+		return x.ClearedBy
+	}
+	return ""
+}
+
+func (x *Loss) GetClearedUnixMs() int64 {
+	if x != nil {
+		return x.ClearedUnixMs
+	}
+	return 0
+}
+
+type ListLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLossesRequest) Reset() {
+	*x = ListLossesRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLossesRequest) ProtoMessage() {}
+
+func (x *ListLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLossesRequest.ProtoReflect.Descriptor instead.
+func (*ListLossesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+type ListLossesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Loss                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLossesResponse) Reset() {
+	*x = ListLossesResponse{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLossesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLossesResponse) ProtoMessage() {}
+
+func (x *ListLossesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLossesResponse.ProtoReflect.Descriptor instead.
+func (*ListLossesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListLossesResponse) GetItems() []*Loss {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// ClearLossesRequest is an operator's word that these losses have been looked into.
+type ClearLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearLossesRequest) Reset() {
+	*x = ClearLossesRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearLossesRequest) ProtoMessage() {}
+
+func (x *ClearLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearLossesRequest.ProtoReflect.Descriptor instead.
+func (*ClearLossesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ClearLossesRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Include every shard's own status.
@@ -888,7 +1111,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1123,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1136,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -947,14 +1170,16 @@ type StatusResponse struct {
 	// Owned here, with their home in the other region: what a failback would move.
 	TenantsAway uint64 `protobuf:"varint,15,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
 	// Members that did not report. Unlike the list of nodes, this needs no directory leader.
-	NodesSilent   []string `protobuf:"bytes,16,rep,name=nodes_silent,json=nodesSilent,proto3" json:"nodes_silent,omitempty"`
+	NodesSilent []string `protobuf:"bytes,16,rep,name=nodes_silent,json=nodesSilent,proto3" json:"nodes_silent,omitempty"`
+	// Possible losses that no operator has cleared.
+	LossesOpen    uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1191,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1204,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusResponse) GetRegion() Region {
@@ -1094,6 +1319,13 @@ func (x *StatusResponse) GetNodesSilent() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetLossesOpen() uint64 {
+	if x != nil {
+		return x.LossesOpen
+	}
+	return 0
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1108,7 +1340,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1352,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1365,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Link) GetUp() bool {
@@ -1192,13 +1424,14 @@ type ShardStatus struct {
 	Ruler Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
 	// How long it has been catching up, under any leader. The pace rises so that this ends within 250 s.
 	DrainingSeconds float64 `protobuf:"fixed64,17,opt,name=draining_seconds,json=drainingSeconds,proto3" json:"draining_seconds,omitempty"`
+	LossesOpen      uint64  `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1443,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1456,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1345,6 +1578,13 @@ func (x *ShardStatus) GetDrainingSeconds() float64 {
 	return 0
 }
 
+func (x *ShardStatus) GetLossesOpen() uint64 {
+	if x != nil {
+		return x.LossesOpen
+	}
+	return 0
+}
+
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
 type NodeTraffic struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1363,7 +1603,7 @@ type NodeTraffic struct {
 
 func (x *NodeTraffic) Reset() {
 	*x = NodeTraffic{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1615,7 @@ func (x *NodeTraffic) String() string {
 func (*NodeTraffic) ProtoMessage() {}
 
 func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1628,7 @@ func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTraffic.ProtoReflect.Descriptor instead.
 func (*NodeTraffic) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeTraffic) GetNode() string {
@@ -1457,7 +1697,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1709,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1722,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -1504,7 +1744,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1756,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1769,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DigestResponse) GetDigest() string {
@@ -1572,7 +1812,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1824,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1837,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -1638,7 +1878,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1890,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1903,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -1691,7 +1931,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1943,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1956,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -1758,7 +1998,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2010,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2023,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -1844,7 +2084,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2096,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2109,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -1890,7 +2130,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2142,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2155,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -1941,7 +2181,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2193,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2206,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -1984,7 +2224,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2236,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2249,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ListOperationsResponse struct {
@@ -2021,7 +2261,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2273,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2286,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -2074,7 +2314,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2326,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2339,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Operation) GetId() string {
@@ -2159,7 +2399,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2411,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2424,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListNodesResponse struct {
@@ -2196,7 +2436,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2448,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2461,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -2253,7 +2493,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2505,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2518,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Node) GetName() string {
@@ -2378,7 +2618,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2630,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2643,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -2444,7 +2684,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2696,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2709,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Credential) GetName() string {
@@ -2523,7 +2763,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2775,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2788,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -2567,7 +2807,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2819,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2832,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -2610,7 +2850,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2862,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2875,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type ListCredentialsResponse struct {
@@ -2647,7 +2887,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2899,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2912,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -2692,7 +2932,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2944,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2957,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -2744,7 +2984,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2996,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +3009,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -2799,7 +3039,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3051,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3064,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -2922,9 +3162,23 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\ffrom_unix_ms\x18\x03 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
-	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"'\n" +
+	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\xeb\x01\n" +
+	"\x04Loss\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
+	"\x06region\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12/\n" +
+	"\x06window\x18\x04 \x01(\v2\x17.homeport.v1.LossWindowR\x06window\x12\x18\n" +
+	"\acleared\x18\x05 \x01(\bR\acleared\x12\x1d\n" +
+	"\n" +
+	"cleared_by\x18\x06 \x01(\tR\tclearedBy\x12&\n" +
+	"\x0fcleared_unix_ms\x18\a \x01(\x03R\rclearedUnixMs\"\x13\n" +
+	"\x11ListLossesRequest\"=\n" +
+	"\x12ListLossesResponse\x12'\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.LossR\x05items\"&\n" +
+	"\x12ClearLossesRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc5\x04\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe6\x04\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -2943,14 +3197,16 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\r \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x0e \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12!\n" +
 	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\x12!\n" +
-	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\"\x7f\n" +
+	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\x12\x1f\n" +
+	"\vlosses_open\x18\x1e \x01(\x04R\n" +
+	"lossesOpen\"\x7f\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
 	"lagSeconds\x12%\n" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
-	"lagUnknown\"\x96\x04\n" +
+	"lagUnknown\"\xb7\x04\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -2970,7 +3226,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05alarm\x18\x0e \x01(\tR\x05alarm\x12\x1b\n" +
 	"\traft_term\x18\x0f \x01(\x04R\braftTerm\x12)\n" +
 	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12)\n" +
-	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\"\xef\x01\n" +
+	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\x12\x1f\n" +
+	"\vlosses_open\x18\x1e \x01(\x04R\n" +
+	"lossesOpen\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +
@@ -3099,7 +3357,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(*Done)(nil),                    // 1: homeport.v1.Done
@@ -3114,70 +3372,77 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*ListTakeoversResponse)(nil),   // 10: homeport.v1.ListTakeoversResponse
 	(*Takeover)(nil),                // 11: homeport.v1.Takeover
 	(*LossWindow)(nil),              // 12: homeport.v1.LossWindow
-	(*StatusRequest)(nil),           // 13: homeport.v1.StatusRequest
-	(*StatusResponse)(nil),          // 14: homeport.v1.StatusResponse
-	(*Link)(nil),                    // 15: homeport.v1.Link
-	(*ShardStatus)(nil),             // 16: homeport.v1.ShardStatus
-	(*NodeTraffic)(nil),             // 17: homeport.v1.NodeTraffic
-	(*DigestRequest)(nil),           // 18: homeport.v1.DigestRequest
-	(*DigestResponse)(nil),          // 19: homeport.v1.DigestResponse
-	(*TenantDigest)(nil),            // 20: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),             // 21: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 22: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),            // 23: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),         // 24: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 25: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 26: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 27: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 28: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 29: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 30: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 31: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 32: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 33: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 34: homeport.v1.Credential
-	(*PutCredentialRequest)(nil),    // 35: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 36: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 37: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 38: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 39: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 40: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 41: homeport.v1.AuditRecord
-	(Region)(0),                     // 42: homeport.v1.Region
-	(*Tenant)(nil),                  // 43: homeport.v1.Tenant
+	(*Loss)(nil),                    // 13: homeport.v1.Loss
+	(*ListLossesRequest)(nil),       // 14: homeport.v1.ListLossesRequest
+	(*ListLossesResponse)(nil),      // 15: homeport.v1.ListLossesResponse
+	(*ClearLossesRequest)(nil),      // 16: homeport.v1.ClearLossesRequest
+	(*StatusRequest)(nil),           // 17: homeport.v1.StatusRequest
+	(*StatusResponse)(nil),          // 18: homeport.v1.StatusResponse
+	(*Link)(nil),                    // 19: homeport.v1.Link
+	(*ShardStatus)(nil),             // 20: homeport.v1.ShardStatus
+	(*NodeTraffic)(nil),             // 21: homeport.v1.NodeTraffic
+	(*DigestRequest)(nil),           // 22: homeport.v1.DigestRequest
+	(*DigestResponse)(nil),          // 23: homeport.v1.DigestResponse
+	(*TenantDigest)(nil),            // 24: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),             // 25: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 26: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),            // 27: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),         // 28: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 29: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 30: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 31: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 32: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 33: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 34: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 35: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 36: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 37: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 38: homeport.v1.Credential
+	(*PutCredentialRequest)(nil),    // 39: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 40: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 41: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 42: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 43: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 44: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 45: homeport.v1.AuditRecord
+	(Region)(0),                     // 46: homeport.v1.Region
+	(*Tenant)(nil),                  // 47: homeport.v1.Tenant
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	42, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	43, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	46, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	47, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	5,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	0,  // 4: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	4,  // 5: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	11, // 6: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	42, // 7: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	46, // 7: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	12, // 8: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	42, // 9: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	15, // 10: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	42, // 11: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	16, // 12: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	17, // 13: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	42, // 14: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	20, // 15: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	43, // 16: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	42, // 17: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	42, // 18: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	42, // 19: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	42, // 20: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	29, // 21: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	32, // 22: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	34, // 23: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	34, // 24: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	41, // 25: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	46, // 9: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	12, // 10: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	13, // 11: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	46, // 12: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	19, // 13: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	46, // 14: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	20, // 15: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	21, // 16: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	46, // 17: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	24, // 18: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	47, // 19: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	46, // 20: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	46, // 21: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	46, // 22: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	46, // 23: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	33, // 24: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	36, // 25: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	38, // 26: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	38, // 27: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	45, // 28: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -3186,14 +3451,14 @@ func file_proto_homeportv1_admin_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

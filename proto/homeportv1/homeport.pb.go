@@ -132,6 +132,8 @@ type Request struct {
 	//	*Request_ListTakeovers
 	//	*Request_Status
 	//	*Request_Digest
+	//	*Request_ListLosses
+	//	*Request_ClearLosses
 	//	*Request_Move
 	//	*Request_Failover
 	//	*Request_Failback
@@ -317,6 +319,24 @@ func (x *Request) GetDigest() *DigestRequest {
 	return nil
 }
 
+func (x *Request) GetListLosses() *ListLossesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListLosses); ok {
+			return x.ListLosses
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetClearLosses() *ClearLossesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ClearLosses); ok {
+			return x.ClearLosses
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetMove() *MoveRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Move); ok {
@@ -483,6 +503,14 @@ type Request_Digest struct {
 	Digest *DigestRequest `protobuf:"bytes,22,opt,name=digest,proto3,oneof"`
 }
 
+type Request_ListLosses struct {
+	ListLosses *ListLossesRequest `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
+}
+
+type Request_ClearLosses struct {
+	ClearLosses *ClearLossesRequest `protobuf:"bytes,31,opt,name=clear_losses,json=clearLosses,proto3,oneof"`
+}
+
 type Request_Move struct {
 	// Of the right to write.
 	Move *MoveRequest `protobuf:"bytes,32,opt,name=move,proto3,oneof"`
@@ -559,6 +587,10 @@ func (*Request_Status) isRequest_Body() {}
 
 func (*Request_Digest) isRequest_Body() {}
 
+func (*Request_ListLosses) isRequest_Body() {}
+
+func (*Request_ClearLosses) isRequest_Body() {}
+
 func (*Request_Move) isRequest_Body() {}
 
 func (*Request_Failover) isRequest_Body() {}
@@ -604,6 +636,7 @@ type Response struct {
 	//	*Response_ListTakeovers
 	//	*Response_Status
 	//	*Response_Digest
+	//	*Response_ListLosses
 	//	*Response_Operation
 	//	*Response_FailoverPlan
 	//	*Response_Done
@@ -793,6 +826,15 @@ func (x *Response) GetDigest() *DigestResponse {
 	return nil
 }
 
+func (x *Response) GetListLosses() *ListLossesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_ListLosses); ok {
+			return x.ListLosses
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetOperation() *Operation {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Operation); ok {
@@ -916,6 +958,10 @@ type Response_Digest struct {
 	Digest *DigestResponse `protobuf:"bytes,22,opt,name=digest,proto3,oneof"`
 }
 
+type Response_ListLosses struct {
+	ListLosses *ListLossesResponse `protobuf:"bytes,30,opt,name=list_losses,json=listLosses,proto3,oneof"`
+}
+
 type Response_Operation struct {
 	// Answers move, failover, failback and get_operation.
 	Operation *Operation `protobuf:"bytes,32,opt,name=operation,proto3,oneof"`
@@ -927,7 +973,7 @@ type Response_FailoverPlan struct {
 }
 
 type Response_Done struct {
-	// Answers vouch, change_node, put_credential and revoke_credential.
+	// Answers vouch, clear_losses, change_node, put_credential and revoke_credential.
 	Done *Done `protobuf:"bytes,35,opt,name=done,proto3,oneof"`
 }
 
@@ -975,6 +1021,8 @@ func (*Response_Status) isResponse_Body() {}
 
 func (*Response_Digest) isResponse_Body() {}
 
+func (*Response_ListLosses) isResponse_Body() {}
+
 func (*Response_Operation) isResponse_Body() {}
 
 func (*Response_FailoverPlan) isResponse_Body() {}
@@ -997,7 +1045,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\"\xe8\f\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\"\xf1\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x124\n" +
@@ -1014,7 +1062,10 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rlist_stranded\x18\x13 \x01(\v2 .homeport.v1.ListStrandedRequestH\x00R\flistStranded\x12J\n" +
 	"\x0elist_takeovers\x18\x14 \x01(\v2!.homeport.v1.ListTakeoversRequestH\x00R\rlistTakeovers\x124\n" +
 	"\x06status\x18\x15 \x01(\v2\x1a.homeport.v1.StatusRequestH\x00R\x06status\x124\n" +
-	"\x06digest\x18\x16 \x01(\v2\x1a.homeport.v1.DigestRequestH\x00R\x06digest\x12.\n" +
+	"\x06digest\x18\x16 \x01(\v2\x1a.homeport.v1.DigestRequestH\x00R\x06digest\x12A\n" +
+	"\vlist_losses\x18\x1e \x01(\v2\x1e.homeport.v1.ListLossesRequestH\x00R\n" +
+	"listLosses\x12D\n" +
+	"\fclear_losses\x18\x1f \x01(\v2\x1f.homeport.v1.ClearLossesRequestH\x00R\vclearLosses\x12.\n" +
 	"\x04move\x18  \x01(\v2\x18.homeport.v1.MoveRequestH\x00R\x04move\x12:\n" +
 	"\bfailover\x18! \x01(\v2\x1c.homeport.v1.FailoverRequestH\x00R\bfailover\x12:\n" +
 	"\bfailback\x18\" \x01(\v2\x1c.homeport.v1.FailbackRequestH\x00R\bfailback\x121\n" +
@@ -1030,8 +1081,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x10list_credentials\x184 \x01(\v2#.homeport.v1.ListCredentialsRequestH\x00R\x0flistCredentials\x12>\n" +
 	"\n" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAuditB\x06\n" +
-	"\x04body\"\xbf\n" +
-	"\n" +
+	"\x04body\"\x83\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x12*\n" +
@@ -1048,7 +1098,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rlist_stranded\x18\x13 \x01(\v2!.homeport.v1.ListStrandedResponseH\x00R\flistStranded\x12K\n" +
 	"\x0elist_takeovers\x18\x14 \x01(\v2\".homeport.v1.ListTakeoversResponseH\x00R\rlistTakeovers\x125\n" +
 	"\x06status\x18\x15 \x01(\v2\x1b.homeport.v1.StatusResponseH\x00R\x06status\x125\n" +
-	"\x06digest\x18\x16 \x01(\v2\x1b.homeport.v1.DigestResponseH\x00R\x06digest\x126\n" +
+	"\x06digest\x18\x16 \x01(\v2\x1b.homeport.v1.DigestResponseH\x00R\x06digest\x12B\n" +
+	"\vlist_losses\x18\x1e \x01(\v2\x1f.homeport.v1.ListLossesResponseH\x00R\n" +
+	"listLosses\x126\n" +
 	"\toperation\x18  \x01(\v2\x16.homeport.v1.OperationH\x00R\toperation\x12@\n" +
 	"\rfailover_plan\x18! \x01(\v2\x19.homeport.v1.FailoverPlanH\x00R\ffailoverPlan\x12'\n" +
 	"\x04done\x18# \x01(\v2\x11.homeport.v1.DoneH\x00R\x04done\x12N\n" +
@@ -1100,39 +1152,42 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*ListTakeoversRequest)(nil),    // 14: homeport.v1.ListTakeoversRequest
 	(*StatusRequest)(nil),           // 15: homeport.v1.StatusRequest
 	(*DigestRequest)(nil),           // 16: homeport.v1.DigestRequest
-	(*MoveRequest)(nil),             // 17: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 18: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 19: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 20: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 21: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 22: homeport.v1.ListOperationsRequest
-	(*ListNodesRequest)(nil),        // 23: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 24: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 25: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 26: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 27: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 28: homeport.v1.ListAuditRequest
-	(*Error)(nil),                   // 29: homeport.v1.Error
-	(*CommitResponse)(nil),          // 30: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 31: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 32: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 33: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 34: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 35: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 36: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 37: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 38: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 39: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 40: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 41: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 42: homeport.v1.DigestResponse
-	(*Operation)(nil),               // 43: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 44: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 45: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 46: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 47: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 48: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 49: homeport.v1.ListAuditResponse
+	(*ListLossesRequest)(nil),       // 17: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),      // 18: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),             // 19: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 20: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),         // 21: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 22: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 23: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 24: homeport.v1.ListOperationsRequest
+	(*ListNodesRequest)(nil),        // 25: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 26: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 27: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 28: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 29: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 30: homeport.v1.ListAuditRequest
+	(*Error)(nil),                   // 31: homeport.v1.Error
+	(*CommitResponse)(nil),          // 32: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 33: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 34: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 35: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 36: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 37: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 38: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 39: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 40: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 41: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 42: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 43: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 44: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 45: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 46: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 47: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 48: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 49: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 50: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 51: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 52: homeport.v1.ListAuditResponse
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1150,60 +1205,63 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	14, // 12: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
 	15, // 13: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
 	16, // 14: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	17, // 15: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	18, // 16: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	19, // 17: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	20, // 18: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	21, // 19: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	22, // 20: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	23, // 21: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	24, // 22: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	25, // 23: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	26, // 24: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	27, // 25: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	28, // 26: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	29, // 27: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	30, // 28: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	31, // 29: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	32, // 30: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	33, // 31: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	34, // 32: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	35, // 33: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	36, // 34: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	37, // 35: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	38, // 36: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	39, // 37: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	40, // 38: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	41, // 39: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	42, // 40: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	43, // 41: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	44, // 42: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	45, // 43: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	46, // 44: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	47, // 45: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	48, // 46: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	49, // 47: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	7,  // 48: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 49: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 50: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 51: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 52: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	11, // 53: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	10, // 54: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 55: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	33, // 56: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	34, // 57: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	30, // 58: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	31, // 59: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	32, // 60: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	37, // 61: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	36, // 62: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 63: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	56, // [56:64] is the sub-list for method output_type
-	48, // [48:56] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 15: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	18, // 16: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	19, // 17: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	20, // 18: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	21, // 19: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	22, // 20: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	23, // 21: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	24, // 22: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	25, // 23: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	26, // 24: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	27, // 25: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	28, // 26: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	29, // 27: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	30, // 28: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	31, // 29: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	32, // 30: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	33, // 31: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	34, // 32: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	35, // 33: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	36, // 34: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	37, // 35: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	38, // 36: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	39, // 37: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	40, // 38: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	41, // 39: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	42, // 40: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	43, // 41: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	44, // 42: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	45, // 43: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	46, // 44: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	47, // 45: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	48, // 46: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	49, // 47: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	50, // 48: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	51, // 49: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	52, // 50: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	7,  // 51: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	8,  // 52: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	4,  // 53: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	5,  // 54: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	6,  // 55: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	11, // 56: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	10, // 57: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 58: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	35, // 59: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	36, // 60: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	32, // 61: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	33, // 62: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	34, // 63: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	39, // 64: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	38, // 65: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 66: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	59, // [59:67] is the sub-list for method output_type
+	51, // [51:59] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1227,6 +1285,8 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_ListTakeovers)(nil),
 		(*Request_Status)(nil),
 		(*Request_Digest)(nil),
+		(*Request_ListLosses)(nil),
+		(*Request_ClearLosses)(nil),
 		(*Request_Move)(nil),
 		(*Request_Failover)(nil),
 		(*Request_Failback)(nil),
@@ -1255,6 +1315,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_ListTakeovers)(nil),
 		(*Response_Status)(nil),
 		(*Response_Digest)(nil),
+		(*Response_ListLosses)(nil),
 		(*Response_Operation)(nil),
 		(*Response_FailoverPlan)(nil),
 		(*Response_Done)(nil),

@@ -225,6 +225,16 @@ var mutants = []mutant{
 		[]edit{{"shard/takeover.go", "c.account.Incarnation = r.Nonce", "c.account.Incarnation = max(c.account.Incarnation, 1)"}},
 		catcher{"internal/core", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
 	},
+	{
+		"take any disk with the right name for current",
+		[]edit{{"replica/watermark.go", "h.logs.replayed.position() >= binary", "h.logs.replayed.position()<<8 >= binary"}},
+		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
+	},
+	{
+		"arm the watermark before catching up",
+		[]edit{{"replica/watermark.go", "case w.armed() || !h.Ready():", "case w.armed():"}},
+		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
+	},
 
 	// P4 Cuts
 	{

@@ -30,7 +30,8 @@ func (s *stream) greet() {
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
-		Delivered: s.marks.delivered.reached.encode(),
+		Delivered: s.marks.delivered.reached.encode(), Received: s.marks.received.reached.encode(),
+		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a copy, since the hello is encoded later
 	}
 }
 
@@ -50,6 +51,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 		from.greet(s.hello(true))
 	}
 	s.marks.receive(sent.decode(h.Delivered))
+	s.hearLosses(h, sent)
 	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
 		s.meeting = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},

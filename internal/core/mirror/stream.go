@@ -42,6 +42,7 @@ type stream struct {
 	receiver
 	upkeep
 	seeding
+	lossSharing
 }
 
 // posture is the part of an account whose change starts everything afresh.
@@ -102,7 +103,7 @@ func (s *stream) flowing() bool {
 // settled reports whether nothing is left to do about the last takeover, on either side.
 func (s *stream) settled() bool {
 	a := s.shard.Account()
-	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term
+	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared()
 }
 
 func (s *stream) applied(appended [][]byte) {
@@ -124,13 +125,14 @@ func (s *stream) pulse(standing lease.Standing) {
 	if s.ended {
 		return
 	}
-	if (!s.flowing() || !s.heardWithin(searchAfter)) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
 	s.markOutbox()
 	s.resend()
 	s.tend(standing)
 	s.reseed()
+	s.mergeLosses()
 }
 
 func (s *stream) beat() *mirrorpb.Beat {

@@ -95,6 +95,10 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		r.listStranded(body.ListStranded, reply)
 	case *pb.Request_ListTakeovers:
 		r.listTakeovers(request, reply)
+	case *pb.Request_ListLosses:
+		r.listLosses(request, reply)
+	case *pb.Request_ClearLosses:
+		r.clearLosses(actor, request, reply)
 	case *pb.Request_Digest:
 		r.digest(request, reply)
 	default:

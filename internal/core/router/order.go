@@ -1,6 +1,8 @@
 package router
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/router/routerpb"
@@ -29,6 +31,10 @@ func (r *Router) order(j *job) {
 	switch request.GetBody().(type) {
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations:
 		r.orders.Do(j.Actor, request, reply)
+	case *pb.Request_ClearLosses:
+		ids := request.GetClearLosses().GetIds()
+		r.Directory.Audit(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")))
+		reply(done())
 	case *pb.Request_Vouch:
 		if request.GetVouch().For == "disks" {
 			r.Directory.Audit(j.Actor, "vouch", "for the disks of "+r.region.Name())

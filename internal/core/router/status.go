@@ -56,6 +56,7 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.TenantsOwned += report.TenantsOwned
 	status.TenantsAway += report.TenantsAway
 	status.StrandedOpen += report.StrandedOpen
+	status.LossesOpen += report.LossesOpen
 	status.Link.BacklogEvents += report.BacklogEvents
 	if report.Alarm != "" {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
@@ -99,5 +100,6 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
 	raise(status.StrandedOpen > 0, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows; see `homeport losses`", status.LossesOpen)
 	return alarms
 }

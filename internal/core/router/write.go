@@ -41,6 +41,10 @@ func (r *Router) write(j *job) {
 		return
 	}
 	request := j.GetRequest()
+	if request.GetClearLosses() != nil {
+		r.propose(j, s, func(bool) {}) // each region may clear a loss, whoever owns the tenants
+		return
+	}
 	tenant, _ := tenantOf(request)
 	switch owner, epoch := s.Owner(tenant); {
 	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
@@ -164,6 +168,8 @@ func command(j *job, otherDeposed bool) *shardpb.Command {
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_Resolve:
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}
+	case *pb.Request_ClearLosses:
+		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:
 		return &shardpb.Command{Body: &shardpb.Command_Move{Move: j.GetMove()}}
 	}

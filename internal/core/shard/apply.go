@@ -120,6 +120,10 @@ func (c *change) execute(command *shardpb.Command) Result {
 		return c.seed(body.Seed)
 	case *shardpb.Command_AbandonedSnapshot:
 		c.abandonSnapshot(body.AbandonedSnapshot)
+	case *shardpb.Command_ClearLosses:
+		return c.clearLosses(body.ClearLosses)
+	case *shardpb.Command_Losses:
+		c.mergeLosses(body.Losses.GetRecords())
 	case *shardpb.Command_Tick:
 		c.tick(body.Tick)
 	case *shardpb.Command_Dictionary:

@@ -12,6 +12,9 @@ import (
 // append adds an entry to the outbox and enacts it. It is the only way into the outbox.
 func (c *change) append(e *shardpb.Entry) (offset uint64) {
 	e.UnixMs = c.unixMs
+	if e.Loss != nil {
+		c.noteReseedLoss(e.Loss)
+	}
 	if c.spanEnded() {
 		e.Incarnation, e.Term = c.account.Incarnation, c.account.Term
 	}
@@ -49,12 +52,17 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 	return log.End
 }
 
-// lastWritten returns when a log's last entry was, or zero if that has been trimmed.
+// lastWritten returns when a log's last dated entry was, or zero if that has been trimmed. The entries
+// that announce restarts have no date.
 func (c *change) lastWritten(origin pb.Region) (unixMs int64) {
 	c.storeRuns()
-	var last shardpb.Entry
-	c.check(last.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, c.account.Log(origin).End)))
-	return last.UnixMs
+	log := c.account.Log(origin)
+	for offset := log.End; offset > log.Trimmed && unixMs == 0; offset-- {
+		var e shardpb.Entry
+		c.check(e.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, offset)))
+		unixMs = e.UnixMs
+	}
+	return unixMs
 }
 
 // enact gives an entry its effect, the same in the region that wrote it and in the other.

@@ -30,6 +30,8 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 		return r.listStranded(body.ListStranded)
 	case *pb.Request_ListTakeovers:
 		return r.listTakeovers()
+	case *pb.Request_ListLosses:
+		return r.listLosses()
 	case *pb.Request_Digest:
 		return r.digest(body.Digest.Shard != nil)
 	default:
@@ -103,7 +105,7 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 
 // LostToken is the answer to a token whose write is gone.
 func LostToken() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/takeovers")
+	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses")
 }
 
 // StrangeToken reports whether a read waits for an incarnation that this copy has never heard of,

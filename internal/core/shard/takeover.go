@@ -20,6 +20,9 @@ func (c *change) restart(r replica.Restart) {
 	c.account.Incarnation = r.Nonce
 	c.account.Waiting = c.account.Waiting || r.Whole
 	c.restated = true
+	if r.Lossy {
+		c.noteRestartLoss(r.Nonce)
+	}
 }
 
 // announceRestart ends the old incarnation in the log, so that both regions can tell its lost tokens.

@@ -1,6 +1,9 @@
 package shard
 
-import "tidewell.dev/homeport/internal/core/ownership"
+import (
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
 
 // view is what readers off the loop know of a shard. It is never changed once published.
 type view struct {
@@ -8,6 +11,7 @@ type view struct {
 	keys           keys
 	ready, leading bool
 	takeovers      []*takeoverRecord
+	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
 	strandedStates uint32
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
@@ -29,6 +33,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		state := s.state.CloneVT()
 		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
+		v.losses = state.Losses
 	} else {
 		v.Account = &ownership.Account{
 			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,

@@ -33,7 +33,7 @@ func forApplications(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
 		*pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
-		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_Routes:
+		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes:
 		return true
 	}
 	return false

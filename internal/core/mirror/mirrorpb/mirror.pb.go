@@ -132,7 +132,10 @@ type Hello struct {
 	// The offset that it would accept next. That is past its inbox while batches are on their way there.
 	Expected uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
 	// The newest mark of the outbox that the receiver was known to have reached.
-	Delivered     *Mark `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered *Mark `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The newest mark of the receiver's outbox that the sender has reached.
+	Received      *Mark                 `protobuf:"bytes,20,opt,name=received,proto3" json:"received,omitempty"`
+	Losses        []*shardpb.LossRecord `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +215,20 @@ func (x *Hello) GetExpected() uint64 {
 func (x *Hello) GetDelivered() *Mark {
 	if x != nil {
 		return x.Delivered
+	}
+	return nil
+}
+
+func (x *Hello) GetReceived() *Mark {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+func (x *Hello) GetLosses() []*shardpb.LossRecord {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -878,7 +895,7 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\"\xf1\x01\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\"\xd8\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
@@ -886,7 +903,9 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
 	"\bis_reply\x18\x05 \x01(\bR\aisReply\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
-	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\"\x91\x03\n" +
+	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\x121\n" +
+	"\breceived\x18\x14 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x122\n" +
+	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x91\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -963,31 +982,34 @@ var file_internal_core_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*SeedQuestion)(nil),        // 10: homeport.mirror.SeedQuestion
 	(*SeedAnswer)(nil),          // 11: homeport.mirror.SeedAnswer
 	(*ownership.Account)(nil),   // 12: homeport.ownership.Account
-	(*shardpb.Batch)(nil),       // 13: homeport.shard.Batch
-	(*homeportv1.Request)(nil),  // 14: homeport.v1.Request
-	(*homeportv1.Response)(nil), // 15: homeport.v1.Response
-	(*shardpb.Salvage)(nil),     // 16: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),        // 17: homeport.shard.Seed
+	(*shardpb.LossRecord)(nil),  // 13: homeport.shard.LossRecord
+	(*shardpb.Batch)(nil),       // 14: homeport.shard.Batch
+	(*homeportv1.Request)(nil),  // 15: homeport.v1.Request
+	(*homeportv1.Response)(nil), // 16: homeport.v1.Response
+	(*shardpb.Salvage)(nil),     // 17: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),        // 18: homeport.shard.Seed
 }
 var file_internal_core_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	1,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
 	2,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
 	12, // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
 	3,  // 3: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
-	13, // 4: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	7,  // 5: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	6,  // 6: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
-	3,  // 7: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
-	3,  // 8: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
-	14, // 9: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
-	15, // 10: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
-	16, // 11: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	17, // 12: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 4: homeport.mirror.Hello.received:type_name -> homeport.mirror.Mark
+	13, // 5: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	14, // 6: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	7,  // 7: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	6,  // 8: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
+	3,  // 9: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
+	3,  // 10: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
+	15, // 11: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
+	16, // 12: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
+	17, // 13: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	18, // 14: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_mirror_mirrorpb_mirror_proto_init() }

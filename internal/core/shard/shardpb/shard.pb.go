@@ -115,6 +115,8 @@ type Command struct {
 	//	*Command_Seed
 	//	*Command_Dictionary
 	//	*Command_AbandonedSnapshot
+	//	*Command_Losses
+	//	*Command_ClearLosses
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// Of a commit's operations, before they were packed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -301,6 +303,24 @@ func (x *Command) GetAbandonedSnapshot() uint64 {
 	return 0
 }
 
+func (x *Command) GetLosses() *Losses {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Losses); ok {
+			return x.Losses
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClearLosses() *ClearLosses {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ClearLosses); ok {
+			return x.ClearLosses
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -378,6 +398,15 @@ type Command_AbandonedSnapshot struct {
 	AbandonedSnapshot uint64 `protobuf:"fixed64,30,opt,name=abandoned_snapshot,json=abandonedSnapshot,proto3,oneof"`
 }
 
+type Command_Losses struct {
+	// To be merged with the shard's own.
+	Losses *Losses `protobuf:"bytes,60,opt,name=losses,proto3,oneof"`
+}
+
+type Command_ClearLosses struct {
+	ClearLosses *ClearLosses `protobuf:"bytes,61,opt,name=clear_losses,json=clearLosses,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -405,6 +434,10 @@ func (*Command_Seed) isCommand_Body() {}
 func (*Command_Dictionary) isCommand_Body() {}
 
 func (*Command_AbandonedSnapshot) isCommand_Body() {}
+
+func (*Command_Losses) isCommand_Body() {}
+
+func (*Command_ClearLosses) isCommand_Body() {}
 
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
@@ -1865,6 +1898,8 @@ type State struct {
 	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	// Why it is halted.
 	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The latest possible losses of both regions, oldest first.
+	Losses []*LossRecord `protobuf:"bytes,60,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The sum of all ticks.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Where the logs ended at each tick of the replay window, and at the last one before it.
@@ -1967,6 +2002,13 @@ func (x *State) GetAlarm() string {
 		return x.Alarm
 	}
 	return ""
+}
+
+func (x *State) GetLosses() []*LossRecord {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 func (x *State) GetAgeMs() uint64 {
@@ -2300,11 +2342,160 @@ func (x *Milestone) GetLoggedBytes() uint64 {
 	return 0
 }
 
+type LossRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One more than the highest that its shard knew of. It orders losses without a clock.
+	Serial        uint64           `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Loss          *homeportv1.Loss `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossRecord) Reset() {
+	*x = LossRecord{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossRecord) ProtoMessage() {}
+
+func (x *LossRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
+func (*LossRecord) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LossRecord) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *LossRecord) GetLoss() *homeportv1.Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+type Losses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*LossRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Losses) GetRecords() []*LossRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type ClearLosses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearLosses) Reset() {
+	*x = ClearLosses{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearLosses) ProtoMessage() {}
+
+func (x *ClearLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
+func (*ClearLosses) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ClearLosses) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ClearLosses) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xb6\x06\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xaa\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2324,7 +2515,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x10 \x01(\fH\x00R\n" +
 	"dictionary\x12/\n" +
-	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x12 \n" +
+	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
+	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
+	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
 	"\x04body\"6\n" +
@@ -2446,14 +2639,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xaa\a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\a\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
 	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x14\n" +
-	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x12\x15\n" +
+	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
+	"\x06losses\x18< \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x129\n" +
 	"\n" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
@@ -2495,7 +2689,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"outbox_end\x18\x02 \x01(\x04R\toutboxEnd\x12\x1b\n" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
-	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes*\xa5\x01\n" +
+	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\"K\n" +
+	"\n" +
+	"LossRecord\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
+	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\">\n" +
+	"\x06Losses\x124\n" +
+	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
+	"\vClearLosses\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor*\xa5\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -2522,7 +2725,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
@@ -2549,16 +2752,20 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*TakeoverRecord)(nil),            // 22: homeport.shard.TakeoverRecord
 	(*OrderRecord)(nil),               // 23: homeport.shard.OrderRecord
 	(*Milestone)(nil),                 // 24: homeport.shard.Milestone
-	(*homeportv1.CommitRequest)(nil),  // 25: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 26: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 27: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 28: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 29: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 30: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 31: homeport.v1.StrandedState
+	(*LossRecord)(nil),                // 25: homeport.shard.LossRecord
+	(*Losses)(nil),                    // 26: homeport.shard.Losses
+	(*ClearLosses)(nil),               // 27: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),  // 28: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 29: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 30: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 31: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 32: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 33: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 34: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),           // 35: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	25, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	28, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -2570,44 +2777,49 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
 	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	2,  // 12: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	26, // 13: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	26, // 14: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	27, // 15: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	26, // 16: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	7,  // 17: homeport.shard.Batch.drain:type_name -> homeport.shard.Drain
-	7,  // 18: homeport.shard.Tick.drain:type_name -> homeport.shard.Drain
-	28, // 19: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	15, // 20: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	26, // 21: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	21, // 22: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 23: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	29, // 24: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	16, // 25: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	17, // 26: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	18, // 27: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	30, // 28: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	26, // 29: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	26, // 30: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	26, // 31: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	26, // 32: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	26, // 33: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	31, // 34: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	15, // 35: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	26, // 36: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	31, // 37: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	28, // 38: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	22, // 39: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	23, // 40: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	24, // 41: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	7,  // 42: homeport.shard.State.drain:type_name -> homeport.shard.Drain
-	30, // 43: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	30, // 44: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	27, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	2,  // 14: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	29, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	29, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	30, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	29, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	7,  // 19: homeport.shard.Batch.drain:type_name -> homeport.shard.Drain
+	7,  // 20: homeport.shard.Tick.drain:type_name -> homeport.shard.Drain
+	31, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	15, // 22: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	29, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	21, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 25: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	32, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	16, // 27: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	17, // 28: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	18, // 29: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	33, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	29, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	29, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	29, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	29, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	29, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	34, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	15, // 37: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	29, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	34, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	31, // 40: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	22, // 41: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	23, // 42: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	25, // 43: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	24, // 44: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	7,  // 45: homeport.shard.State.drain:type_name -> homeport.shard.Drain
+	33, // 46: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	33, // 47: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	35, // 48: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	25, // 49: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -2630,6 +2842,8 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Seed)(nil),
 		(*Command_Dictionary)(nil),
 		(*Command_AbandonedSnapshot)(nil),
+		(*Command_Losses)(nil),
+		(*Command_ClearLosses)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2637,7 +2851,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ var (
 	// omittedIfEmpty are fields that only some answers have.
 	omittedIfEmpty = set("Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
-		"LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
+		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )
 
 func set(names ...protoreflect.FullName) map[protoreflect.FullName]bool {

@@ -44,7 +44,12 @@ func ownershipRoutes() []*route {
 	}, {
 		method: "POST", path: "/v1/stranded/{id}/discard", id: "discard", summary: "Close a stranded write without making it.",
 		parameters: []*parameter{idParameter}, gives: ok(message(&pb.StrandedWrite{})), request: postDiscard,
+	}, {
+		method: "POST", path: "/v1/losses/clear", id: "clearLosses", summary: "End the alarm for possible losses that have been looked into.",
+		takes: clearLosses{}, gives: ok(message(&pb.Done{})), request: postClearLosses,
 	},
+		shortList("/v1/losses", "listLosses", "List the times at which acknowledged writes may have been lost.",
+			&pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}, &pb.ListLossesResponse{}),
 		shortList("/v1/operations", "listOperations", "List this region's recent operations.",
 			&pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}, &pb.ListOperationsResponse{}),
 		shortList("/v1/takeovers", "listTakeovers", "List takeovers and what each left behind.",
@@ -155,4 +160,26 @@ func postReplay(in *input) *pb.Request {
 
 func postDiscard(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Discard: true}}}
+}
+
+type clearLosses struct {
+	IDs lossIDs `json:"ids" nullable:"false" minItems:"1" maxItems:"1000"`
+}
+
+type lossIDs []string
+
+func (lossIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.Items = idParameter.Schema
+	return s
+}
+
+func (l *lossIDs) UnmarshalJSON(array []byte) (err error) {
+	*l, err = decodeArray[string](array, limits.PageItems, validate.TooManyLosses)
+	return err
+}
+
+func postClearLosses(in *input) *pb.Request {
+	var body clearLosses
+	in.decode(smallBody, &body)
+	return &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: body.IDs}}}
 }

@@ -35,3 +35,8 @@ func TooManyTenants() *pb.Error {
 
 // BadLimit refuses a request for a page.
 func BadLimit() *pb.Error { return Invalid("limit must be from 1 to %d", limits.PageItems) }
+
+// TooManyLosses refuses an order that clears more than a page of losses.
+func TooManyLosses() *pb.Error {
+	return TooLarge("at most %d losses can be cleared at once; send several requests", limits.PageItems)
+}

@@ -66,6 +66,8 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Vouch:
 		return cmp.Or(That(body.Vouch.For == "region" || body.Vouch.For == "disks", `"for" must be "region" or "disks"`),
 			That(body.Vouch.AcceptRisk, "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"))
+	case *pb.Request_ClearLosses:
+		return validLossIDs(body.ClearLosses.GetIds())
 	case *pb.Request_GetOperation:
 		return validID(body.GetOperation.Id)
 	case *pb.Request_ChangeNode:
@@ -78,6 +80,17 @@ func validOrder(request *pb.Request) *pb.Error {
 		return validPage(body.ListAudit.Cursor, body.ListAudit.Limit)
 	}
 	return nil
+}
+
+func validLossIDs(ids []string) *pb.Error {
+	if len(ids) > limits.PageItems {
+		return TooManyLosses()
+	}
+	refusal := That(len(ids) > 0, "name at least one loss to clear")
+	for _, id := range ids {
+		refusal = cmp.Or(refusal, validID(id))
+	}
+	return refusal
 }
 
 func validCommit(r *pb.CommitRequest) *pb.Error {

@@ -48,6 +48,7 @@ function judge(cluster, concerns) {
   if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];
   if (!status.link.up) return ['bad', `${there} cannot be reached`, `${here} serves reads and its own tenants’ writes. Writes to ${there}’s tenants are refused here.`, 'ownership'];
   if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];
+  if (status.losses_open > 0) return ['bad', 'Acknowledged writes may have been lost', 'A region came back on disks that were old, or could not be proved current.', 'losses'];
   if (status.stranded_open > 0) return ['warn', `${plural(status.stranded_open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];
   if (away) return ['warn', `${plural(away.tenants_away, 'tenant is', 'tenants are')} away from home`, `${title(away.region)} serves them until you fail back.`, 'ownership'];
   if (!far.status.fresh) return [far.status.problem ? 'warn' : '', `${here} is serving`, `The link is up, but ${there} has not given its status.`];
@@ -56,14 +57,14 @@ function judge(cluster, concerns) {
 }
 
 function verdict(cluster, concerns) {
-  const [tone, sentence, meaning, section] = judge(cluster, concerns);
-  const ways = { ownership: 'Failover and failback', ledger: 'Open the ledger' };
+  const [tone, sentence, meaning, way] = judge(cluster, concerns);
+  const ways = { ownership: ['ownership', 'Failover and failback'], losses: ['ownership', 'See when'], ledger: ['ledger', 'Open the ledger'] };
   // Some alarms would only repeat the sentence, or the ledger's tally in the masthead.
   const rest = concerns.filter(([text]) => title(text) !== sentence && !text.includes('homeport stranded'));
   return [
     h('header.heading.verdict', { class: tone },
       h('div', h('h1', sentence), h('p', meaning)),
-      section && h('a.button', { href: `#/${section}` }, ways[section])),
+      way && h('a.button', { href: `#/${ways[way][0]}` }, ways[way][1])),
     rest.length > 0 && h('ul.concerns', { 'aria-label': 'Needs attention' },
       rest.map(([text, region]) => h('li', h('span.aside', region ? [regionName(region), ' says'] : 'Both say'), h('span', prose(text))))),
   ];

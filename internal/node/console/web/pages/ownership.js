@@ -4,16 +4,19 @@ import { get, watch } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { count, moment, plural, title } from '../lib/format.js';
 import { badge, elsewhere, empty, heading, panel, prose, regionName, shown, table } from '../lib/parts.js';
+import { getLosses, lossPanel, span } from './losses.js';
 import { failback, failover, move, progress } from './orders.js';
 
 export function ownership({ cluster, signal }) {
   const operations = watch(() => get('operations', { limit: 20 }), { everyMs: 1000, signal });
   const takeovers = watch(() => get('takeovers', { limit: 1000 }), { everyMs: 5000, signal });
+  const losses = watch(getLosses, { everyMs: 5000, signal });
   return () => {
     const [here, there] = [title(cluster.here), title(cluster.there)];
     return [
       heading('Ownership', `These orders are carried out by ${here}.`,
         cluster.far.status.fresh && elsewhere(cluster.anotherNode(cluster.there), `${there}’s console`)),
+      lossPanel(losses),
       h('.columns.three', orders(cluster, here, there)),
       panel(`Recent operations in ${here}`, shown(operations, listOperations)),
       panel('Takeovers', shown(takeovers, listTakeovers)),
@@ -48,9 +51,7 @@ function listOperations({ items }) {
 
 function listTakeovers({ items }) {
   if (items.length === 0) return empty('There has been none.');
-  const losses = windows => windows.length > 0 && h('p.bad',
-    `${plural(windows.length, 'log')} may have lost writes made from ${moment(Math.min(...windows.map(each => each.from_unix_ms)))} `,
-    `to ${moment(Math.max(...windows.map(each => each.to_unix_ms)))}.`);
+  const losses = windows => windows.length > 0 && h('p.bad', `${plural(windows.length, 'log')} may have lost writes made ${span(windows)}.`);
   return table(['Term', 'From', 'When', 'Reason', '#Tenants', '#Stranded writes', '#Moves undone', '#Creations undone'], items.toReversed().map(each => [
     each.term, regionName(each.from), moment(each.unix_ms), h('.wraps', each.reason && prose(each.reason), losses(each.loss_windows)),
     count(each.tenants), count(each.stranded_writes), count(each.undone_moves), count(each.undone_creations),

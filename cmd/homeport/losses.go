@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func lossesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "losses",
+		Short: "List the times at which acknowledged writes may have been lost",
+		Long: `A shard lists a possible loss when it finds that its disks were old or empty (reseed), and when most of
+its replicas restart on disks that cannot be proved current, as after a power loss (restart). Only the
+clients can say what a window held. Each raises an alarm until it is cleared; docs/runbooks/possible-loss.md
+says what to check first.`,
+		Example: "  homeport losses\n  homeport losses --all",
+		Args:    cobra.NoArgs,
+	}
+	all := command.Flags().Bool("all", false, "list those that were cleared too")
+	command.AddCommand(lossesClearCommand())
+	return remote(command, func(s *session, _ []string) error {
+		losses, err := s.client.Losses(s.ctx)
+		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID")
+		for _, loss := range losses {
+			if w := loss.Window; *all || !loss.Cleared {
+				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy, loss.Id)
+			}
+		}
+		return table.end("No possible loss awaits an operator.", err)
+	})
+}
+
+// edge shows one end of a loss window.
+func edge(unixMs int64) string {
+	if unixMs == 0 {
+		return "unknown"
+	}
+	return moment(unixMs)
+}
+
+func lossesClearCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "clear [ID...]",
+		Short: "End the alarm for possible losses that you have looked into",
+		Long: `Clears the named losses, or else all that are open, in both regions. They stay in the list, with your
+name, and the order is recorded in the audit trail.`,
+		Example: "  homeport losses clear\n  homeport losses clear ID --yes",
+		Args:    cobra.ArbitraryArgs,
+	}
+	yes := yesFlag(command)
+	return remote(command, func(s *session, ids []string) error {
+		if len(ids) == 0 {
+			losses, err := s.client.Losses(s.ctx)
+			if err != nil {
+				return err
+			}
+			for _, loss := range losses {
+				if !loss.Cleared {
+					ids = append(ids, loss.Id)
+					s.note("%s", describeWindow(loss.Window))
+				}
+			}
+		}
+		if len(ids) > 0 {
+			s.note("You are saying that these windows held no lost write, or that you have dealt with what they held.")
+			if err := s.confirm(*yes, "clear"); err != nil {
+				return err
+			}
+		}
+		if err := s.client.ClearLosses(s.ctx, ids...); err != nil {
+			return err
+		}
+		s.result(map[string]int{"cleared": len(ids)}, "Cleared %s.", count(len(ids), "loss window"))
+		return nil
+	})
+}
+
+func describeWindow(w *pb.LossWindow) string {
+	return fmt.Sprintf("log %s after offset %d, from %s to %s", w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs))
+}

@@ -1,0 +1,185 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (c *cluster) losses(region pb.Region) []*pb.Loss {
+	return c.must(region, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}).GetListLosses().Items
+}
+
+func clearLosses(losses ...*pb.Loss) *pb.Request {
+	request := &pb.ClearLossesRequest{}
+	for _, loss := range losses {
+		request.Ids = append(request.Ids, loss.Id)
+	}
+	return &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: request}}
+}
+
+func (c *cluster) hasAlarm(region pb.Region, words string) bool {
+	return slices.ContainsFunc(c.status(region).Alarms, func(alarm string) bool { return strings.Contains(alarm, words) })
+}
+
+// crashWith restarts a region's processes from other disks. Its machines stay up.
+func (c *cluster) crashWith(region pb.Region, disks []*vfs.MemFS) {
+	for i, n := range c.nodes[region] {
+		n.crash()
+		n.disk = disks[i]
+	}
+	c.start(region)
+}
+
+// setCalendars makes the calendars of East's running nodes wrong by so much. Each starts out wrong at random.
+func (c *cluster) setCalendars(wrongBy time.Duration) {
+	for _, n := range c.nodes[east] {
+		n.machine.WallError = c.Now() - time.Duration(n.machine.Now()) + wrongBy
+	}
+}
+
+// loseAWrite has East acknowledge a write that crosses no link, and returns its disks from before, and the time.
+func (c *cluster) loseAWrite() (old []*vfs.MemFS, unixMs int64) {
+	c.setCalendars(0)
+	c.create("acme", east)
+	c.Run(time.Minute)
+	c.cut()
+	old = c.disks(east)
+	c.must(east, put("acme", "a", "1", ""))
+	unixMs = c.nodes[east][0].machine.Wall().UnixMilli()
+	c.Run(time.Second)
+	return old, unixMs
+}
+
+// reportsLoss demands that both regions raise the alarm, and list a window of acme's log in East around that time.
+func (c *cluster) reportsLoss(unixMs int64) (window *pb.LossWindow) {
+	c.Helper()
+	c.setCalendars(0)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		losses := c.losses(region)
+		i := slices.IndexFunc(losses, func(loss *pb.Loss) bool {
+			w := loss.Window
+			return !loss.Cleared && w.Log == pb.LogName(east, pb.ShardOf("acme", 2)) && w.FromUnixMs <= unixMs && unixMs <= w.ToUnixMs
+		})
+		if i < 0 || !c.hasAlarm(region, "may have been lost") {
+			c.Fatalf("%s is silent about a write that was lost at %d: %v", region.Name(), unixMs, losses)
+		}
+		window = losses[i].Window
+	}
+	return window
+}
+
+func TestOldDisksNeverLoseAWriteInSilence(t *testing.T) {
+	t.Parallel()
+	for name, putBack := range map[string]func(c *cluster, old []*vfs.MemFS){
+		"after a reboot":   func(c *cluster, old []*vfs.MemFS) { c.restartWith(east, old) },
+		"without a reboot": func(c *cluster, old []*vfs.MemFS) { c.crashWith(east, old) },
+		"after a takeover": func(c *cluster, old []*vfs.MemFS) {
+			c.kill(east)
+			c.must(west, failover(east))
+			c.awaitOwner("acme", west)
+			c.restartWith(east, old)
+		},
+		"and dying again before it has compared them": func(c *cluster, old []*vfs.MemFS) {
+			c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.Site(east) }
+			c.crashWith(east, old)
+			c.Run(time.Second)
+			c.crashWith(east, c.disks(east))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			old, lostAt := c.loseAWrite()
+			putBack(c, old)
+			c.heal()
+			if window := c.reportsLoss(lostAt); window.FromUnixMs < lostAt-10_000 {
+				t.Errorf("the window begins long before the cut, though West knew that the shard was quiet: %v", window)
+			}
+		})
+	}
+}
+
+func TestDisksThatAreProvedCurrentRaiseNoAlarm(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.loseAWrite()
+	for range 2 {
+		c.crashWith(east, c.disks(east))
+		c.Run(100 * time.Millisecond)
+	}
+	c.heal()
+	c.converge()
+
+	// One disk of three cannot lose a write.
+	disks := c.disks(east)
+	disks[0] = vfs.NewCrashableMem()
+	c.crashWith(east, disks)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the losses", len(c.losses(region)), 0)
+		equal(c, "the alarms", len(c.status(region).Alarms), 0)
+	}
+}
+
+func TestEitherRegionCanClearALoss(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	old, lostAt := c.loseAWrite()
+	c.restartWith(east, old)
+	c.heal()
+	c.reportsLoss(lostAt)
+	c.expect(pb.Code_CODE_NOT_FOUND, west, clearLosses(&pb.Loss{Id: "0-1"}))
+
+	c.cut()
+	c.must(west, clearLosses(c.losses(west)...))
+	equal(c, "West's alarm", c.hasAlarm(west, "may have been lost"), false)
+	c.heal()
+	c.converge()
+	equal(c, "East's alarm", c.hasAlarm(east, "may have been lost"), false)
+	equal(c, "who cleared it", c.losses(east)[0].ClearedBy, "test")
+	audit := c.must(west, &pb.Request{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{}}})
+	equal(c, "the last action", audit.GetListAudit().Items[0].Action, "clear_losses")
+
+	// Empty disks are a new loss, and do not forget the old one.
+	c.restartWith(east, nil)
+	c.converge()
+	equal(c, "the losses of two shards", len(c.losses(east)), 4)
+	equal(c, "those that are open", c.status(east).LossesOpen, 2)
+}
+
+func TestNoLossWindowEndsBeforeItBegins(t *testing.T) {
+	t.Parallel()
+	for name, empty := range map[string]bool{"old disks": false, "empty disks": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			c.create("acme", east)
+			c.setCalendars(10_000 * time.Hour)
+			c.must(east, put("acme", "a", "1", ""))
+			c.converge()
+			c.cut()
+			c.must(east, put("acme", "a", "2", ""))
+			disks := c.disks(east)
+			if empty {
+				disks = nil
+			}
+			c.restartWith(east, disks)
+			c.heal()
+			c.converge()
+			var windows []*pb.LossWindow
+			for _, loss := range c.losses(west) {
+				windows = append(windows, loss.Window)
+			}
+			for _, takeover := range c.takeovers(west) {
+				windows = append(windows, takeover.LossWindows...)
+			}
+			if len(windows) == 0 || slices.ContainsFunc(windows, func(w *pb.LossWindow) bool { return w.ToUnixMs < w.FromUnixMs }) {
+				t.Errorf("the windows are %v", windows)
+			}
+		})
+	}
+}

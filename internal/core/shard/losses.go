@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A shard lists the times at which it, or its peer shard, may have lost acknowledged writes.
+//
+// The list does not travel in the logs, because takeovers cut those off and re-seeds replace them, and
+// those are the very occasions that it must survive. Instead the two regions merge their lists whenever
+// they differ (mirror/losses.go). A record only ever advances, from undated to dated to cleared, so
+// merges may be repeated and come in any order.
+
+// lossesRemembered bounds the list. The oldest record is dropped first.
+const lossesRemembered = 16
+
+// causeRestart is the cause of a loss that is possible only because disks could not be proved current.
+const causeRestart = "restart"
+
+const lossIDFormat = "%d-%016x"
+
+// OfLoss returns the shard that keeps the loss with this id.
+func OfLoss(id string) (shard uint32, ok bool) {
+	var nonce uint64
+	_, err := fmt.Sscanf(id, lossIDFormat, &shard, &nonce)
+	return shard, err == nil
+}
+
+// noteRestartLoss records that the outbox may have been longer before a restart. The peer shard cannot
+// rule that out: a write is acknowledged before it crosses the link, so the last ones leave no trace there.
+// No command says when the restart was, so the leader dates the record afterwards.
+func (c *change) noteRestartLoss(nonce uint64) {
+	if c.account.Hollow {
+		return // either the cluster is new, or a re-seed will report the loss of everything
+	}
+	c.noteLoss(nonce, causeRestart, &pb.LossWindow{
+		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.account.Outbox.End, FromUnixMs: c.lastWritten(c.here),
+	})
+}
+
+// noteReseedLoss records the loss window of an entry that this region is about to append.
+func (c *change) noteReseedLoss(window *pb.LossWindow) {
+	EndWindow(window, cmp.Or(window.ToUnixMs, c.unixMs))
+	c.noteLoss(c.account.Incarnation^c.account.Term, reasonReseed, window.CloneVT())
+}
+
+func (c *change) noteLoss(nonce uint64, cause string, window *pb.LossWindow) {
+	record := &shardpb.LossRecord{
+		Loss: &pb.Loss{Id: fmt.Sprintf(lossIDFormat, c.shard.ID, nonce), Region: c.here, Cause: cause, Window: window},
+	}
+	if window.Log != pb.LogName(c.here, c.shard.ID) {
+		record.Loss.Region = c.here.Other()
+	}
+	if n := len(c.state.Losses); n > 0 {
+		record.Serial = c.state.Losses[n-1].Serial + 1
+	}
+	c.mergeLosses([]*shardpb.LossRecord{record})
+}
+
+// EndWindow sets when a loss window ended. Its two times may come from different machines' clocks. If
+// they are out of order then one clock was wrong, and all that can be said is that the start is unknown.
+func EndWindow(window *pb.LossWindow, toUnixMs int64) {
+	if window.ToUnixMs = toUnixMs; window.FromUnixMs > toUnixMs {
+		window.FromUnixMs = 0
+	}
+}
+
+func (c *change) mergeLosses(records []*shardpb.LossRecord) {
+	c.state.Losses, c.restated = MergeLosses(c.state.Losses, records), true
+}
+
+// MergeLosses returns the union of two lists, with the more advanced version of each record. It changes neither.
+func MergeLosses(ours, theirs []*shardpb.LossRecord) []*shardpb.LossRecord {
+	merged := slices.Clone(ours)
+	for _, record := range theirs {
+		switch i := indexOfLoss(merged, record.GetLoss().GetId()); {
+		case record.GetLoss().GetWindow() == nil:
+		case i < 0:
+			merged = append(merged, cloneLoss(record))
+		case CompareLossVersions(record, merged[i]) > 0:
+			merged[i] = cloneLoss(record)
+		}
+	}
+	slices.SortFunc(merged, func(a, b *shardpb.LossRecord) int {
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Loss.Id, b.Loss.Id))
+	})
+	return lastOf(merged, lossesRemembered)
+}
+
+// cloneLoss also copies the strings, which in a decoded command are part of a much larger buffer.
+func cloneLoss(record *shardpb.LossRecord) *shardpb.LossRecord {
+	clone := &shardpb.LossRecord{}
+	_ = clone.UnmarshalVT(codec.Encode(record)) // it was only just encoded
+	return clone
+}
+
+func indexOfLoss(records []*shardpb.LossRecord, id string) int {
+	return slices.IndexFunc(records, func(r *shardpb.LossRecord) bool { return r.Loss.Id == id })
+}
+
+// CompareLossVersions orders two versions of one record. The order is total, so that both regions pick the
+// same version even if each has dated or cleared the record by itself.
+func CompareLossVersions(a, b *shardpb.LossRecord) int {
+	x, y := a.GetLoss(), b.GetLoss()
+	if x.GetCleared() != y.GetCleared() {
+		if x.GetCleared() {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(
+		cmp.Compare(x.GetWindow().GetToUnixMs(), y.GetWindow().GetToUnixMs()),
+		cmp.Compare(x.GetWindow().GetFromUnixMs(), y.GetWindow().GetFromUnixMs()),
+		cmp.Compare(x.GetWindow().GetAfterOffset(), y.GetWindow().GetAfterOffset()),
+		cmp.Compare(x.GetClearedUnixMs(), y.GetClearedUnixMs()), cmp.Compare(x.GetClearedBy(), y.GetClearedBy()),
+		cmp.Compare(a.GetSerial(), b.GetSerial()))
+}
+
+// clearLosses ends the alarm for some of the shard's losses. They stay in the list.
+func (c *change) clearLosses(order *shardpb.ClearLosses) Result {
+	for _, id := range order.Ids {
+		if indexOfLoss(c.state.Losses, id) < 0 {
+			return refused(NoSuchLoss(id))
+		}
+	}
+	for _, id := range order.Ids {
+		if loss := c.state.Losses[indexOfLoss(c.state.Losses, id)].Loss; !loss.Cleared {
+			loss.Cleared, loss.ClearedBy, loss.ClearedUnixMs, c.restated = true, strings.Clone(order.Actor), c.unixMs, true
+		}
+	}
+	return Result{Response: &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}}}
+}
+
+// NoSuchLoss refuses an id that the list of losses does not have.
+func NoSuchLoss(id string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no loss has the id %q; see /v1/losses", id)
+}
+
+func openLosses(records []*shardpb.LossRecord) (n uint64) {
+	for _, record := range records {
+		if !record.Loss.Cleared {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *reading) listLosses() *pb.Response {
+	r.doubt()
+	list := &pb.ListLossesResponse{}
+	for _, record := range r.view.losses {
+		list.Items = append(list.Items, record.Loss.CloneVT())
+	}
+	return &pb.Response{Body: &pb.Response_ListLosses{ListLosses: list}}
+}
