@@ -33,6 +33,18 @@ func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
 	})
 }
 
+// lossListed reports whether a possible loss is listed for a region's log of the tenant's shard.
+func (t *tenant) lossListed(region pb.Region) bool {
+	final := t.final[0]
+	log := pb.LogName(region, pb.ShardOf(t.name, max(final.shards, 1)))
+	return slices.ContainsFunc(final.losses, func(loss *pb.Loss) bool { return loss.Window.GetLog() == log })
+}
+
+// oldDisksOwnUp reports whether disks were rolled back after that time, and the tenant's shard admits a possible loss.
+func (t *tenant) oldDisksOwnUp(at time.Duration) bool {
+	return t.during(OldDisks, at, forever) != nil && (t.lossListed(pb.East) || t.lossListed(pb.West))
+}
+
 // copyGivenUp reports whether what a region held at that time may not have survived: it lost its
 // disks, or the other did, and a false word then let those old disks take over.
 func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {

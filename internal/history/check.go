@@ -108,7 +108,7 @@ func (c *checker) checkCreations(names []string) {
 		if t.info != nil || i < 0 {
 			continue
 		}
-		if at := t.calls[i].Start; c.during(OldDisks, at, forever) == nil && (!c.lossReported || !c.disksLostSince(at)) {
+		if at := t.calls[i].Start; !t.oldDisksOwnUp(at) && (!c.lossReported || !c.disksLostSince(at)) {
 			gone = append(gone, t.calls[i])
 		}
 	}

@@ -76,8 +76,10 @@ func TestAllowed(t *testing.T) {
 			s.fault(LostDisks, "east")
 			s.vanishes()
 			s.inBoth(func(e *ending) { e.takeover.LossWindows = []*pb.LossWindow{{Log: "east.0", AfterOffset: 2}} })
+			s.listsLoss(&pb.LossWindow{Log: "east.0"})
 		},
-		"a loss that only a token shows": func(s *story) {
+		"a loss that is listed only as possible": func(s *story) {
+			s.listsLoss(&pb.LossWindow{Log: "east.0"})
 			s.fault(LostDisks, "east")
 			s.fault(OldDisks, "east")
 			s.vanishes()
@@ -249,6 +251,13 @@ var violations = []struct {
 		s.get(pb.West, "a", "", found("1", "etag-1.1"))
 	}},
 	{ruleLoss, "a loss is not reported", func(s *story) { s.fault(LostDisks, "east"); s.vanishes() }},
+	{ruleLoss, "only its token reports a loss from old disks", func(s *story) {
+		s.fault(LostDisks, "east")
+		s.fault(OldDisks, "east")
+		s.vanishes()
+		s.listsLoss(&pb.LossWindow{Log: "west.0"})
+	}},
+	{ruleLoss, "a loss window ends before it begins", func(s *story) { s.listsLoss(&pb.LossWindow{FromUnixMs: 2, ToUnixMs: 1}) }},
 }
 
 func isFencedInCut(s *story) {

@@ -17,6 +17,8 @@ type finalState struct {
 	records   []*pb.Record // with the tenant's name before each key
 	ledger    []*pb.StrandedWrite
 	takeovers []*pb.Takeover
+	losses    []*pb.Loss
+	shards    int
 	logs      map[logName][]*pb.LogEntry
 	digest    *pb.DigestResponse
 }
@@ -59,6 +61,10 @@ func (s *finalState) add(call *Call) {
 		s.ledger = append(s.ledger, body.ListStranded.Items...)
 	case *pb.Response_ListTakeovers:
 		s.takeovers = body.ListTakeovers.Items
+	case *pb.Response_ListLosses:
+		s.losses = body.ListLosses.Items
+	case *pb.Response_Status:
+		s.shards = int(body.Status.ShardCount)
 	case *pb.Response_ReadLog:
 		name := logOf(call.Request.GetReadLog())
 		s.logs[name] = append(s.logs[name], body.ReadLog.Items...)
@@ -74,6 +80,7 @@ func (c *checker) checkConvergence() {
 	same(c, "records", east.records, west.records)
 	same(c, "ledgers", east.ledger, west.ledger)
 	same(c, "takeovers", east.takeovers, west.takeovers)
+	same(c, "possible losses", east.losses, west.losses)
 	same(c, "digests", []*pb.DigestResponse{east.digest}, []*pb.DigestResponse{west.digest})
 	for i, s := range c.final {
 		if s.digest.Tenants != uint64(len(s.tenants)) || s.digest.Records != uint64(len(s.records)) {
@@ -131,6 +138,11 @@ func (c *checker) checkTakeovers() {
 		admitted += takeover.StrandedWrites
 		c.lossReported = c.lossReported || len(takeover.LossWindows) > 0
 		evidence = append(evidence, takeover)
+	}
+	for _, loss := range final.losses {
+		if loss.Window.GetToUnixMs() < loss.Window.GetFromUnixMs() {
+			c.violate(ruleLoss, "a loss window ends before it begins", loss)
+		}
 	}
 	if admitted != uint64(len(final.ledger)) {
 		c.violate(ruleLedger, fmt.Sprintf("the ledger has %d writes, and the takeovers count %d", len(final.ledger), admitted), evidence...)

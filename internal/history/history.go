@@ -62,7 +62,7 @@ const (
 	// copies, and was whole again by End. Only this excuses a loss window.
 	LostDisks = "lost_disks"
 	// OldDisks, beside LostDisks, says that they were rolled back. If they lack only what never crossed
-	// the link they look sound, so it is enough that a lost write's token says so.
+	// the link they look sound, so no takeover reports the loss. It must be listed as a possible one all the same.
 	OldDisks = "old_disks"
 	// FalseWord says that an operator confirmed a live region down, or vouched for a deposed one,
 	// and that the regions had heard each other again by End. P2 is not promised in between.

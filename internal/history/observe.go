@@ -56,7 +56,7 @@ func digestRequest() *pb.Request {
 }
 
 // Observe adds the final observations that Check needs, from both regions: tenants, records, logs,
-// ledger, takeovers, what the tokens of acknowledged writes now say, and digests. The cluster must
+// ledger, takeovers, losses, what the tokens of acknowledged writes now say, and digests. The cluster must
 // be at rest. If it fails it adds nothing, and may be called again.
 func (h *History) Observe(ask Ask) error {
 	var calls []*Call
@@ -66,6 +66,7 @@ func (h *History) Observe(ask Ask) error {
 		o.logs()
 		o.ledger()
 		o.do(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+		o.do(&pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
 		o.tokens(h)
 		o.do(digestRequest())
 		if o.err != nil {

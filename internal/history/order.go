@@ -139,6 +139,8 @@ func (t *tenant) judgeLoss(ack *Call, w *write, probe *Call) {
 	switch {
 	case !t.disksLostIn(writerOf(w.epoch), ack.Start):
 		t.violate(ruleSaved, "an acknowledged write is in no log and no ledger", evidence...)
+	case !t.lossListed(writerOf(w.epoch)):
+		t.violate(ruleLoss, "a write was lost with its disks, and no possible loss is listed for its log", evidence...)
 	case t.during(OldDisks, ack.Start, forever) != nil && probe != nil && probe.Code() == pb.Code_CODE_LOST:
 	case !t.lossReported:
 		t.violate(ruleLoss, "a write was lost with its disks, and no takeover has a loss window", evidence...)

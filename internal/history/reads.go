@@ -139,7 +139,7 @@ func (r *reader) mayShowLostWrites(call *Call) bool {
 	}
 	// Even so, a token that names a surviving write after the loss began must be honoured.
 	w := r.tokens[tokenPresented(call)]
-	return (r.lossReported || r.during(OldDisks, call.Start, forever) != nil) && (w == nil || r.copyGivenUp(call.Region, w.sent))
+	return (r.lossReported || r.oldDisksOwnUp(call.Start)) && (w == nil || r.copyGivenUp(call.Region, w.sent))
 }
 
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write

@@ -24,6 +24,7 @@ type story struct {
 }
 
 type ending struct {
+	losses   []*pb.Loss
 	tenant   *pb.Tenant
 	records  map[string]*pb.Record
 	logs     map[pb.Region][]*pb.LogEntry
@@ -163,6 +164,10 @@ func (s *story) resolve(request *pb.ResolveRequest, state pb.StrandedState) {
 		&pb.Response{Body: &pb.Response_Resolved{Resolved: &pb.StrandedWrite{Id: "item", State: state}}})
 }
 
+func (s *story) listsLoss(window *pb.LossWindow) {
+	s.inBoth(func(e *ending) { e.losses = []*pb.Loss{{Window: window}} })
+}
+
 // inCut moves a call into the cut, long enough after its start for it to have been noticed.
 func (s *story) inCut(c *Call) { c.Start, c.End = s.cut.Start+5*time.Second, s.cut.Start+6*time.Second }
 
@@ -196,6 +201,8 @@ func (e *ending) answer(request *pb.Request) *pb.Response {
 		response.Body = &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: e.ledger}}
 	case *pb.Request_ListTakeovers:
 		response.Body = &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: []*pb.Takeover{e.takeover}}}
+	case *pb.Request_ListLosses:
+		response.Body = &pb.Response_ListLosses{ListLosses: &pb.ListLossesResponse{Items: e.losses}}
 	case *pb.Request_Digest:
 		response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{Digest: e.digest, Tenants: 1, Records: uint64(len(e.records))}}
 	case *pb.Request_Get:

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
@@ -39,6 +40,8 @@ type process struct {
 	disk *disk
 	// oldDisk is a copy from some earlier time.
 	oldDisk *vfs.MemFS
+	// watermark is memory that outlives the process, but not a power loss.
+	watermark [replica.WatermarkBytes]byte
 
 	// machine and core are nil between lives.
 	machine *sim.Machine
@@ -77,7 +80,8 @@ func (r *run) config(p *process) core.Config {
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover,
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
-		Traffic: func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
+		Watermark: p.watermark[:],
+		Traffic:   func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
 	}
 	for _, near := range r.nodes[p.region()] {
 		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
@@ -123,6 +127,9 @@ func (r *run) kill(p *process, powerLoss bool) {
 	r.clients.abandon(p)
 	synced := p.disk.synced()
 	r.end(p)
+	if powerLoss {
+		clear(p.watermark[:])
+	}
 	if powerLoss || p.disk.failing.Load() {
 		p.disk = diskOf(synced)
 	}

@@ -110,6 +110,8 @@ func operatorRoute(request *pb.Request) *route {
 		return get("/digest", "digest")
 	case *pb.Request_ListTakeovers:
 		return get("/takeovers", "list_takeovers")
+	case *pb.Request_ListLosses:
+		return get("/losses", "list_losses").page("", 1000)
 	case *pb.Request_ListNodes:
 		return get("/nodes", "list_nodes")
 	case *pb.Request_Move:
