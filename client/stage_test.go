@@ -56,8 +56,8 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 	return actors
 }
 
-func (a *actor) Ready() bool                        { return true }
-func (a *actor) Credential([32]byte) *pb.Credential { return nil }
+func (a *actor) Ready() bool                                { return true }
+func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
 
 func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {
 	a.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -93,6 +94,9 @@ func issue(s *session, c *client.Client, credential *pb.Credential) error {
 	return nil
 }
 
+// revocationTimeout leaves a region time to wait out a node that has just fallen silent.
+const revocationTimeout = 15 * time.Second
+
 func credentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "revoke NAME",
@@ -108,7 +112,9 @@ func credentialRevokeCommand() *cobra.Command {
 		if err := s.confirm(*yes, name); err != nil {
 			return err
 		}
-		answers := askEach(s, func(c *client.Client, ctx context.Context) (any, error) { return nil, c.RevokeCredential(ctx, name) })
+		answers := askEachWithin(s, revocationTimeout, func(c *client.Client, ctx context.Context) (any, error) {
+			return nil, c.RevokeCredential(ctx, name)
+		})
 		for _, a := range answers {
 			if a.err == nil {
 				s.result(map[string]string{"region": a.region.Name(), "revoked": name}, "%s is revoked in %s.", name, a.region.Name())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -21,7 +22,11 @@ type answer[T any] struct {
 
 // askEach asks the regions side by side and briefly, so that a dead one does not hide the other.
 func askEach[T any](s *session, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
-	ctx, cancel := context.WithTimeout(s.ctx, regionTimeout)
+	return askEachWithin(s, regionTimeout, ask)
+}
+
+func askEachWithin[T any](s *session, timeout time.Duration, ask func(*client.Client, context.Context) (T, error)) []answer[T] {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	answers := make([]answer[T], len(s.regions))
 	var asking sync.WaitGroup

@@ -96,6 +96,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r.Start(host, failover.New(m, d, l, r))
 	core := &Core{host: host, directory: d, lease: l, router: r}
 	d.SetLoad(core.load)
+	d.SetAlone(core.alone)
 	d.Start(host)
 	return core, nil
 }
@@ -106,6 +107,11 @@ func (c *Core) load() map[replica.GroupID]uint64 {
 		load[replica.GroupID(s.ID)] = s.Requests()
 	}
 	return load
+}
+
+func (c *Core) alone() bool {
+	standing := c.lease.Standing()
+	return !standing.Waiting && !standing.FarDirectoryUp
 }
 
 // Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.
@@ -119,8 +125,9 @@ func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready()
 // Pressure says how the node's disk is coping. Safe from any goroutine.
 func (c *Core) Pressure() replica.Pressure { return c.host.Pressure() }
 
-// Credential returns the credential whose secret has this hash, or nil. Safe from any goroutine.
-func (c *Core) Credential(secretHash [32]byte) *pb.Credential {
+// Credential returns the credential whose secret has this hash, or nil; see
+// directory.Service.Credential. Safe from any goroutine.
+func (c *Core) Credential(secretHash [32]byte) (_ *pb.Credential, trusted bool) {
 	return c.directory.Credential(secretHash)
 }
 

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -85,8 +86,14 @@ func probe(ctx context.Context, client *http.Client, token string, p clusterfile
 	if status.State != "serving" || !status.Link.Up || !settled {
 		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up, settled, status.Alarms)
 	}
+	// The admin's token needs no directory. A node can judge the others once it calls a stranger's bad.
+	if _, err := get(ctx, client, "stranger", p.HTTP+"/v1/routes"); !errors.Is(err, errUnauthenticated) {
+		return errors.Join(errors.New("it cannot judge credentials yet"), err)
+	}
 	return nil
 }
+
+var errUnauthenticated = errors.New("the node does not accept the token")
 
 func get(ctx context.Context, client *http.Client, token, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -100,6 +107,9 @@ func get(ctx context.Context, client *http.Client, token, url string) ([]byte, e
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(answer.Body)
+	if answer.StatusCode == http.StatusUnauthorized {
+		return nil, errUnauthenticated
+	}
 	if err == nil && answer.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers %s: %s", url, answer.Status, strings.TrimSpace(string(body)))
 	}

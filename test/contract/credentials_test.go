@@ -1,10 +1,14 @@
 package contract
 
 import (
+	"fmt"
 	"os"
 	"strings"
+	"testing"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/test/harness"
 )
 
 func bearer(secret string) []string { return []string{"Authorization", "Bearer " + secret} }
@@ -83,4 +87,27 @@ func testCredentials(t trial) {
 	for _, secret := range []string{first, second, doomed, t.cluster.Token, "secret_hash"} {
 		equal(t, "a secret is shown", strings.Contains(shown, secret), false)
 	}
+}
+
+func TestARestartedRegionRefusesATokenRevokedWhileItWasDown(test *testing.T) {
+	test.Parallel()
+	t := trial{test, harness.Start(test, local.Options{Shards: shards}), "returning"}
+	t.create("west")
+	good, stolen := t.issue("good", `{"role": "application"}`, nodes), t.issue("stolen", `{"role": "application"}`, nodes)
+	t.cluster.Must(t.cluster.Stop("east"))
+	t.do("west-0", "DELETE /v1/credentials/stolen", "").is(200)
+	t.cluster.Must(t.cluster.Start("east"))
+	harness.Eventually(t, "every node of East judges both tokens", func() (pending error) {
+		for _, node := range east {
+			for secret, want := range map[string]int{good: 200, stolen: 401} {
+				switch answer := t.cluster.Do(node, "GET", "/v1/routes", "", bearer(secret)...); {
+				case answer.Err != nil || answer.Status == 503:
+					pending = fmt.Errorf("%s: %v", node, answer)
+				case answer.Status != want:
+					t.Fatalf("%s answered %d where it must answer %d or 503", node, answer.Status, want)
+				}
+			}
+		}
+		return pending
+	})
 }

@@ -79,7 +79,7 @@ func (a *agent) seek(now machine.Instant) {
 }
 
 func (a *agent) hello(to machine.Peer) {
-	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.chart.Version}
+	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.chart.Version, Instant: int64(a.m.Now())}
 	a.send(to, &directorypb.Message{Body: &directorypb.Message_Hello{Hello: hello}})
 }
 
@@ -110,17 +110,22 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 		return // A steward's feeds are its own. One of the two is about to resign.
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
+	credentials := a.near.chart.Credentials
 	if from.Name != a.name {
 		a.near.follow(u.Near)
 		a.far.follow(u.Far)
 	}
 	a.chartsChanged()
 	near, far := u.Editions.GetNear(), u.Editions.GetFar()
-	if near != 0 && near == a.near.edition && near != a.obeyed {
-		a.place()
+	if near != 0 && near == a.near.edition {
+		a.trust(u.TrustUntil)
+		if near != a.obeyed {
+			a.place()
+		}
 	}
 	missed := from.Name != a.name && (near != 0 && near != a.near.edition || far != 0 && far != a.far.edition)
-	if missed || fresh {
+	// The steward is waiting to acknowledge a change of credentials until this node reports that it has it.
+	if missed || fresh || !identical(credentials, a.near.chart.Credentials) {
 		a.takeStock()
 		a.report(a.editions())
 	}
@@ -178,7 +183,7 @@ func (a *agent) report(editions *directorypb.Editions) {
 	now, p := a.m.Now(), a.host.Pressure()
 	a.beating.next = now.Add(beat(len(a.known())) - tick/2)
 	r := &directorypb.Report{
-		Ticket: a.session, Editions: editions,
+		Ticket: a.session, Editions: editions, Version: a.near.chart.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
 	}
 	if a.confirmed != a.holdings.Revision {

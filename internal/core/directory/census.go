@@ -19,6 +19,8 @@ type census struct {
 	recalled     *chart
 	asking       cooldown
 	reminding    cooldown
+	// over says that the latest plan found nothing left to count.
+	over bool
 }
 
 // doubting reports whether the directory has yet to confirm a placement.

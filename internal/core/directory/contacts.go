@@ -25,6 +25,9 @@ type contact struct {
 	sequence uint64
 	editions *directorypb.Editions // that it has, unless a message was lost
 
+	// instant is the node's clock in its latest message. By trustEnds, on the steward's, all its trust has run out.
+	instant, trustEnds machine.Instant
+
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
 	loads    []*directorypb.Load
@@ -35,6 +38,7 @@ func (st *steward) contact(name, address string) *contact {
 	if c == nil {
 		now := st.m.Now()
 		c = &contact{name: name, peer: st.peer(address), heard: now, deadline: now.Add(silence(len(st.roll())))}
+		c.trustEnds = st.began.Add(withDrift(trustLength(len(st.roll())))) // an earlier steward may have granted it
 		// Until it has had time to answer, a member is what the last steward said it was.
 		c.down = findMember(st.near.chart, name).GetDown()
 		st.contacts[name] = c
@@ -92,7 +96,11 @@ func (st *steward) callRoll(now machine.Instant) {
 	}
 	if len(st.contacts) > len(roll) {
 		maps.DeleteFunc(st.contacts, func(name string, c *contact) bool {
-			return now > c.deadline && findMember(&chart{Members: roll}, name) == nil
+			gone := now > c.deadline && findMember(&chart{Members: roll}, name) == nil
+			if gone {
+				st.grantor.forgotten = max(st.grantor.forgotten, c.trustEnds)
+			}
+			return gone
 		})
 	}
 }
@@ -123,6 +131,7 @@ func (st *steward) hello(from machine.Sender, h *directorypb.Hello) {
 		return
 	}
 	c.peer, c.editions = from.Peer, &directorypb.Editions{Near: h.Editions.GetNear(), Far: h.Editions.GetFar()}
+	c.instant = machine.Instant(h.Instant)
 	if c.ticket != h.Ticket {
 		c.ticket, c.open = h.Ticket, false
 	}
@@ -169,7 +178,7 @@ func (st *steward) update(c *contact) {
 	u := &directorypb.Update{Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{}}
 	if st.published {
 		u.Near, u.Editions.Near = st.near.since(c.editions.Near), st.near.edition
-		c.editions.Near = st.near.edition
+		c.editions.Near, u.TrustUntil = st.near.edition, st.grant(c)
 	}
 	u.Far, u.Editions.Far = st.far.since(c.editions.Far), st.far.edition
 	c.editions.Far = st.far.edition
@@ -184,6 +193,8 @@ func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
 	}
 	now := st.m.Now()
 	c.heard, c.deadline, c.report = now, now.Add(silence(len(st.roll()))), r
+	c.instant = machine.Instant(r.Instant)
+	st.finishSpreading()
 	if c.down {
 		st.m.Log().Info("a node is up", "node", c.name)
 		c.down = false

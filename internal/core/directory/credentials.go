@@ -47,15 +47,27 @@ func (st *steward) mergeCredentials() *chart {
 	return change
 }
 
-// effective returns the entries that have a secret, revoked if they or their names are.
+// newestSecrets returns, for each name, the secret that was put last among those not revoked.
+func newestSecrets(list []*credential) map[string]*credential {
+	newest := map[string]*credential{}
+	for _, c := range list {
+		if other := newest[c.Name]; !c.Revoked && (other == nil || c.CreatedUnixMs >= other.CreatedUnixMs) {
+			newest[c.Name] = c
+		}
+	}
+	return newest
+}
+
+// effective returns the entries that have a secret, revoked if they or their names are. A name that was
+// rotated on both sides of a cut has two secrets that neither side revoked, and only the later is valid.
 func effective(list []*credential) (entries []*credential) {
-	barred := ""
+	barred, newest := "", newestSecrets(list)
 	for _, c := range list {
 		if len(c.SecretHash) != sha256.Size {
 			barred = c.Name // It sorts before the name's other entries.
 			continue
 		}
-		if c.Name == barred && !c.Revoked {
+		if !c.Revoked && (c.Name == barred || c != newest[c.Name]) {
 			c = c.CloneVT()
 			c.Revoked = true
 		}
@@ -88,12 +100,17 @@ func (st *steward) putCredential(c *credential) (*chart, error) {
 	}
 	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
 	change := &chart{Credentials: []*credential{put}}
+	valid := newestSecrets(list)[c.Name]
 	for _, old := range list {
 		sameName, sameSecret := old.Name == c.Name, bytes.Equal(old.SecretHash, c.SecretHash)
+		if sameName {
+			// A new secret must outrank every one known here, even if the other region's calendar is ahead.
+			put.CreatedUnixMs = max(put.CreatedUnixMs, old.CreatedUnixMs+1)
+		}
 		switch {
 		case sameName && len(old.SecretHash) == 0:
 			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the name %s was revoked for good: choose another", c.Name)
-		case sameSecret && sameName && !old.Revoked && old.Role == c.Role && old.Tenant == c.Tenant:
+		case sameSecret && old == valid && old.Role == c.Role && old.Tenant == c.Tenant:
 			change.Credentials = change.Credentials[1:] // A repeat.
 		case sameSecret:
 			return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "that secret has been used before: make a new one")

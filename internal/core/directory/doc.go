@@ -9,6 +9,7 @@
 //     replica host where each group should be.
 //
 // The directory is off the request path: without a steward, nodes go on from the chart they have.
+// Only its credentials expire, since they may have been revoked (trust.go).
 // An idle node exchanges one small message each way with the steward every beat, and the beat
 // lengthens with the region so that the steward's work is bounded too.
 //

@@ -20,10 +20,10 @@ const (
 // link is a steward's exchange of charts with the other region. It needs no lease and no
 // confirmation, since those are found through it.
 type link struct {
-	pulling cooldown
-	source  machine.Peer // the other steward
-	heard   machine.Instant
-	turn    int
+	pulling, hurrying cooldown
+	source            machine.Peer // the other steward
+	heard             machine.Instant
+	turn              int
 
 	reader  machine.Peer // who pulled last
 	edition uint64       // that the reader has
@@ -33,8 +33,9 @@ type link struct {
 
 func (st *steward) pullFar(now machine.Instant) {
 	l := &st.link
+	awaited := st.grantor.catchUp != nil && !st.grantor.catchUp.answered
 	switch answers := now.Sub(l.heard) < pullGap*3/2; {
-	case answers && l.pulling.due(now, pullGap):
+	case answers && (awaited && l.hurrying.due(now, searchGap) || l.pulling.due(now, pullGap)):
 		st.pull(l.source)
 	case !answers && l.pulling.due(now, searchGap):
 		st.searchFar()
@@ -62,27 +63,31 @@ func (st *steward) searchFar() {
 }
 
 func (st *steward) pull(from machine.Peer) {
+	e := &directorypb.Exchange{Pull: &st.far.edition}
+	if c := st.grantor.catchUp; c != nil {
+		e.Nonce = c.nonce
+	}
 	if from.Address != "" {
-		st.m.Send(from, machine.TopicAtlas, codec.Encode(&directorypb.Exchange{Pull: &st.far.edition}))
+		st.m.Send(from, machine.TopicAtlas, codec.Encode(e))
 	}
 }
 
 func (st *steward) pushFar() {
 	if l := &st.link; l.reader.Address != "" && l.edition != st.near.edition {
-		st.offer(l.reader, l.edition)
+		st.offer(l.reader, l.edition, 0)
 		l.edition = st.near.edition
 	}
 }
 
-func (s *Service) offer(to machine.Peer, edition uint64) {
-	e := &directorypb.Exchange{Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.steward != nil}
+func (s *Service) offer(to machine.Peer, edition, nonce uint64) {
+	e := &directorypb.Exchange{Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.steward != nil, Nonce: nonce}
 	s.m.Send(to, machine.TopicAtlas, codec.Encode(e))
 }
 
 func (s *Service) receiveFar(from machine.Sender, e *directorypb.Exchange) {
 	st := s.steward
 	if e.Pull != nil {
-		s.offer(from.Peer, *e.Pull)
+		s.offer(from.Peer, *e.Pull, s.nonceFor(e.Nonce))
 	}
 	switch {
 	case st == nil:
@@ -109,6 +114,9 @@ func (st *steward) offered(from machine.Peer, e *directorypb.Exchange) {
 	}
 	before := st.far.edition
 	st.far.follow(e.Deltas)
+	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.far.edition || e.Edition == 0) {
+		c.answered = true
+	}
 	if st.far.edition != before {
 		st.stale, st.unplanned = true, true
 		st.advance()

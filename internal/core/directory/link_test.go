@@ -48,8 +48,8 @@ func revoke(name string) *pb.Request {
 func (r *region) expectCredential(secret, name string) {
 	r.t.Helper()
 	for _, n := range r.running() {
-		if got := n.Credential(sha256.Sum256([]byte(secret))).GetName(); got != name {
-			r.t.Errorf("%s takes %q to belong to %q, not %q", n.name, secret, got, name)
+		if c, _ := n.Credential(sha256.Sum256([]byte(secret))); c.GetName() != name {
+			r.t.Errorf("%s takes %q to belong to %q, not %q", n.name, secret, c.GetName(), name)
 		}
 	}
 }

@@ -106,4 +106,7 @@ func (st *steward) resign() {
 	for _, a := range st.amendments {
 		a.finish(ErrNotLeader)
 	}
+	for _, s := range st.grantor.spreading {
+		s.done(ErrUnknown)
+	}
 }

@@ -14,6 +14,14 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		reply(refusal(ErrNotLeader))
 		return
 	}
+	acknowledge := func(err error) { reply(outcomeOf(err)) }
+	acknowledgeOnceSpread := func(err error) {
+		if err == nil {
+			st.spread(acknowledge)
+		} else {
+			acknowledge(err)
+		}
+	}
 	switch r := r.Body.(type) {
 	case *pb.Request_ListNodes:
 		reply(&pb.Response{Body: &pb.Response_ListNodes{ListNodes: st.listNodes()}})
@@ -27,15 +35,15 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		}
 	case *pb.Request_ChangeNode:
 		c := r.ChangeNode
-		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), reply,
+		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), acknowledge,
 			func() (*chart, error) { return st.changeNode(c) })
 	case *pb.Request_PutCredential:
 		c := r.PutCredential.GetCredential()
-		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), reply,
+		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), acknowledgeOnceSpread,
 			func() (*chart, error) { return st.putCredential(c) })
 	case *pb.Request_RevokeCredential:
 		name := r.RevokeCredential.GetName()
-		st.order(s.auditRecord(actor, "credential revoke", name), reply,
+		st.order(s.auditRecord(actor, "credential revoke", name), acknowledgeOnceSpread,
 			func() (*chart, error) { return st.revokeCredential(name) })
 	default:
 		reply(pb.Errorf(pb.Code_CODE_INVALID, "that is not a request for the directory").Response())
@@ -43,7 +51,7 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 }
 
 // order makes an operator's change, in one commit with its record.
-func (st *steward) order(record *pb.AuditRecord, reply func(*pb.Response), change func() (*chart, error)) {
+func (st *steward) order(record *pb.AuditRecord, done func(error), change func() (*chart, error)) {
 	st.amend(amendment{
 		audit: record,
 		make: func() (*chart, error) {
@@ -54,14 +62,19 @@ func (st *steward) order(record *pb.AuditRecord, reply func(*pb.Response), chang
 			return change()
 		},
 		done: func(err error) {
-			if err != nil {
-				reply(refusal(err))
-				return
+			if err == nil {
+				st.logAudit(record)
 			}
-			st.logAudit(record)
-			reply(&pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
+			done(err)
 		},
 	})
+}
+
+func outcomeOf(err error) *pb.Response {
+	if err != nil {
+		return refusal(err)
+	}
+	return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}}
 }
 
 func refusal(err error) *pb.Response {

@@ -63,6 +63,9 @@ type Service struct {
 	state     *state // nil without a copy
 	status    replica.Status
 	steward   *steward // nil unless leading
+
+	trustedUntil atomic.Int64 // an Instant; see trust.go
+	alone        func() bool
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.
@@ -82,6 +85,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.saved = chartFile{m: m, fs: c.FS, path: c.FS.PathJoin(c.Dir, chartsFile)}
 	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
 	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
+	s.alone = func() bool { return true }
 	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
 	saved := s.saved.load()
 	s.near.publish(amended(&chart{}, saved.Near), s.random())

@@ -30,15 +30,17 @@ type steward struct {
 	unplanned  bool // something has changed since the last plan
 	planning   cooldown
 
-	census census
-	goal   goal
-	scale  scale
-	link   link
+	census  census
+	goal    goal
+	scale   scale
+	link    link
+	grantor grantor
 }
 
 func newSteward(s *Service) *steward {
 	s.m.Log().Info("leading the directory")
 	st := &steward{Service: s, began: s.m.Now(), called: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
+	st.grantor.until = machine.Instant(s.trustedUntil.Load())
 	if own := s.near.chart; st.doubting() {
 		st.census = census{recalled: own, remembered: own.Version, rememberedAt: st.began}
 	}
@@ -67,6 +69,8 @@ func (st *steward) tick() {
 	st.callRoll(now)
 	st.admit()
 	st.pullFar(now)
+	st.renewTrust(now)
+	st.finishSpreading()
 	st.weigh(now)
 	if st.planning.due(now, planGap) {
 		st.unplanned = true
@@ -90,7 +94,8 @@ func (st *steward) noticed() { st.sightings, st.stale, st.unplanned = nil, true,
 
 // plan returns the next change that the region needs, if any.
 func (st *steward) plan() (*chart, error) {
-	if change, counting := st.takeCensus(); counting {
+	change, counting := st.takeCensus()
+	if st.census.over = !counting; counting {
 		return change, nil
 	}
 	for _, planner := range []func() *chart{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.reweigh, st.move} {

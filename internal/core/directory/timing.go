@@ -15,6 +15,9 @@ const (
 	suspicionWait = time.Second
 	// planGap is the longest that the steward goes without looking for something to do.
 	planGap = time.Second
+	// farWait is how long a steward that is catching up on credentials listens for the other region
+	// before it takes the link to be cut.
+	farWait = 2 * time.Second
 	// loadWindow is the time over which a node counts the requests that its copies serve.
 	loadWindow = time.Minute
 )
@@ -27,6 +30,10 @@ func beat(members int) time.Duration {
 
 // silence is how long a live node may go unheard.
 func silence(members int) time.Duration { return silentBeats * beat(members) }
+
+// trustLength is how long a node judges callers without word from a steward. Up to two beats of it are
+// gone when the steward falls silent, and the rest outlasts two failed elections, as the region's lease does.
+func trustLength(members int) time.Duration { return 5*time.Second + 2*beat(members) }
 
 // publishGap is the least time between two editions, each of which costs a message to every node.
 func publishGap(members int) time.Duration {

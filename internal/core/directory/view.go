@@ -15,12 +15,6 @@ func (s *Service) Near() *Atlas { return s.view.Load().near }
 // Far returns the other region's atlas, or nil before the regions have met. Safe from any goroutine.
 func (s *Service) Far() *Atlas { return s.view.Load().far }
 
-// Credential returns the credential whose secret has this hash, or nil if it is unknown or revoked.
-// Safe from any goroutine.
-func (s *Service) Credential(secretHash [32]byte) *pb.Credential {
-	return s.view.Load().credentials[secretHash]
-}
-
 // chartsChanged passes what the feeds now hold to the rest of the node.
 func (s *Service) chartsChanged() {
 	if s.refreshView() {

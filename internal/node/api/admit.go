@@ -98,6 +98,10 @@ func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Re
 		deliver(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before the write began").Response())
 		return
 	}
+	if refusal := s.keyring.Recheck(caller); refusal != nil { // its body may have taken half a minute to arrive
+		deliver(refusal.Response())
+		return
+	}
 	p, refusal := s.admit(caller, request, time.Now())
 	if refusal != nil {
 		deliver(refusal.Response())
@@ -113,6 +117,10 @@ func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Re
 	}
 	select {
 	case reply := <-replies:
+		// A read may have waited, and must not show what was written after its caller was revoked.
+		if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
+			reply = refusal.Response()
+		}
 		finish(reply, deliver)
 	case <-ctx.Done():
 		// The backend still works on it, so it keeps its place.

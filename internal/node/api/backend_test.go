@@ -31,11 +31,11 @@ type script struct {
 
 func (s *script) Ready() bool { return true }
 
-func (s *script) Credential(hash auth.Hash) *pb.Credential {
+func (s *script) Credential(hash auth.Hash) (*pb.Credential, bool) {
 	if hash != auth.HashOf(tenantToken) || s.revoked.Load() {
-		return nil
+		return nil, true
 	}
-	return &pb.Credential{Name: "shop", Role: auth.Tenant, Tenant: "acme"}
+	return &pb.Credential{Name: "shop", Role: auth.Tenant, Tenant: "acme", SecretHash: hash[:]}, true
 }
 
 func (s *script) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {

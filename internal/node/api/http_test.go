@@ -111,3 +111,17 @@ func BenchmarkHTTPGet(b *testing.B) {
 		serveHTTP(s, r)
 	}
 }
+
+func TestACallerWhoIsRevokedWhileAReadWaitsIsNotAnswered(t *testing.T) {
+	var backend *script
+	backend = answering(func(*pb.Request) *pb.Response {
+		backend.revoked.Store(true)
+		return record([]byte(`"written since"`))
+	})
+	s, _ := start(t, backend)
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/k", nil)
+	r.Header.Set("Authorization", "Bearer "+tenantToken)
+	if s.http.Handler.ServeHTTP(w, r); w.Code != http.StatusUnauthorized || backend.submitted.Load() != 1 {
+		t.Errorf("%d %s", w.Code, w.Body)
+	}
+}

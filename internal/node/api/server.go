@@ -36,6 +36,8 @@ import (
 // Backend serves requests. It is safe from any goroutine.
 type Backend interface {
 	auth.Directory
+	// Ready reports whether the node has caught up since it started.
+	Ready() bool
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
 	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))

@@ -1,7 +1,8 @@
 // Package auth says who a bearer token belongs to, and what its holder may do.
 //
 // A token is hashed as soon as it arrives, and only the hash is kept or compared. Nothing is cached,
-// so a revocation holds from the moment that this node learns of it.
+// so a revocation holds from the moment that this node learns of it. A node that may have missed one
+// judges no token but the bootstrap admin's.
 package auth
 
 import (
@@ -34,10 +35,8 @@ func Bearer(header string) (Hash, *pb.Error) {
 
 // Directory is where credentials are kept. It is safe from any goroutine.
 type Directory interface {
-	// Credential returns nil if the hash is unknown or revoked.
-	Credential(Hash) *pb.Credential
-	// Ready reports whether the node has caught up since it started.
-	Ready() bool
+	// Credential returns nil if the hash is unknown or revoked. Unless trusted, the node's list may be stale.
+	Credential(Hash) (_ *pb.Credential, trusted bool)
 }
 
 // Keyring finds the credential behind a token.
@@ -61,12 +60,20 @@ func (k *Keyring) Identify(hash Hash) (*pb.Credential, *pb.Error) {
 	if subtle.ConstantTimeCompare(hash[:], k.bootstrap.SecretHash) == 1 {
 		return k.bootstrap, nil
 	}
-	if credential := k.directory.Credential(hash); credential != nil {
+	switch credential, trusted := k.directory.Credential(hash); {
+	case !trusted:
+		// A token that is on the list may have been revoked since, and one that is not may be new.
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node cannot judge the token until it hears from its directory; "+
+			"try another node or the other region. The bootstrap admin's token works meanwhile")
+	case credential == nil:
+		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unknown or revoked; ask an admin for a new one")
+	default:
 		return credential, nil
 	}
-	// A node that has just started may not know a good token yet, and must not call it a bad one.
-	if !k.directory.Ready() {
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is catching up and does not know the token; try another node")
-	}
-	return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unknown or revoked; ask an admin for a new one")
+}
+
+// Recheck refuses a credential that Identify returned earlier, if it would not return it now.
+func (k *Keyring) Recheck(credential *pb.Credential) *pb.Error {
+	_, refusal := k.Identify(Hash(credential.SecretHash))
+	return refusal
 }

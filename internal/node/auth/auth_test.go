@@ -19,19 +19,26 @@ func TestTenantResolvesOnlyItsOwnStrandedWrites(t *testing.T) {
 	}
 }
 
-type emptyDirectory struct{ ready bool }
+// oneShop knows the token "shop's".
+type oneShop struct{ trusted bool }
 
-func (emptyDirectory) Credential(Hash) *pb.Credential { return nil }
-func (d emptyDirectory) Ready() bool                  { return d.ready }
+func (d oneShop) Credential(hash Hash) (*pb.Credential, bool) {
+	if hash != HashOf("shop's") {
+		return nil, d.trusted
+	}
+	return &pb.Credential{Name: "shop"}, d.trusted
+}
 
-func TestOnlyANodeThatHasCaughtUpCallsATokenBad(t *testing.T) {
-	for ready, want := range map[bool]pb.Code{true: pb.Code_CODE_UNAUTHENTICATED, false: pb.Code_CODE_UNAVAILABLE} {
-		keyring := NewKeyring(emptyDirectory{ready}, "first")
-		if _, refusal := keyring.Identify(HashOf("other")); refusal.GetCode() != want {
-			t.Errorf("ready %t: an unknown token gave %v", ready, refusal)
-		}
-		if credential, _ := keyring.Identify(HashOf("first")); credential.GetRole() != Admin {
-			t.Errorf("ready %t: the bootstrap token is %v", ready, credential)
+func TestANodeWithAStaleListJudgesOnlyTheBootstrapToken(t *testing.T) {
+	const accepted = pb.Code_CODE_UNSPECIFIED
+	for trusted, codes := range map[bool]map[string]pb.Code{
+		true:  {"first": accepted, "shop's": accepted, "other": pb.Code_CODE_UNAUTHENTICATED},
+		false: {"first": accepted, "shop's": pb.Code_CODE_UNAVAILABLE, "other": pb.Code_CODE_UNAVAILABLE},
+	} {
+		for token, want := range codes {
+			if _, refusal := NewKeyring(oneShop{trusted}, "first").Identify(HashOf(token)); refusal.GetCode() != want {
+				t.Errorf("trusted %t: %q gave %v", trusted, token, refusal)
+			}
 		}
 	}
 }

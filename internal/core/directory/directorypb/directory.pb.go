@@ -606,7 +606,9 @@ type Hello struct {
 	Ticket   uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Editions *Editions              `protobuf:"bytes,2,opt,name=editions,proto3" json:"editions,omitempty"`
 	// Of the sender's chart.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The sender's clock, for Update.trust_until.
+	Instant       int64 `protobuf:"varint,4,opt,name=instant,proto3" json:"instant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *Hello) GetEditions() *Editions {
 func (x *Hello) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Hello) GetInstant() int64 {
+	if x != nil {
+		return x.Instant
 	}
 	return 0
 }
@@ -717,7 +726,9 @@ type Update struct {
 	// What the node has once it has applied them.
 	Editions *Editions `protobuf:"bytes,5,opt,name=editions,proto3" json:"editions,omitempty"`
 	// Of the last Holdings that arrived.
-	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Until when, by its own clock, the node may judge callers by the near edition's credentials.
+	TrustUntil    int64 `protobuf:"varint,7,opt,name=trust_until,json=trustUntil,proto3" json:"trust_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +805,13 @@ func (x *Update) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Update) GetTrustUntil() int64 {
+	if x != nil {
+		return x.TrustUntil
+	}
+	return 0
+}
+
 // Report is a node's heartbeat.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +826,10 @@ type Report struct {
 	DiskFull bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Strained bool `protobuf:"varint,7,opt,name=strained,proto3" json:"strained,omitempty"`
 	// Requests served by its copies, once in each load window.
-	Loads         []*Load `protobuf:"bytes,8,rep,name=loads,proto3" json:"loads,omitempty"`
+	Loads []*Load `protobuf:"bytes,8,rep,name=loads,proto3" json:"loads,omitempty"`
+	// As in Hello.
+	Version       uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	Instant       int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +918,20 @@ func (x *Report) GetLoads() []*Load {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *Report) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Report) GetInstant() int64 {
+	if x != nil {
+		return x.Instant
+	}
+	return 0
 }
 
 type Holdings struct {
@@ -1246,7 +1281,10 @@ type Exchange struct {
 	// What the receiver has once it has applied them.
 	Edition uint64 `protobuf:"fixed64,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The sender leads its directory.
-	Leading       bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	// In a pull: a number to repeat. In an offer: that number, if the sender is a leader whose edition
+	// has every credential that its region knows of.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1345,13 @@ func (x *Exchange) GetLeading() bool {
 		return x.Leading
 	}
 	return false
+}
+
+func (x *Exchange) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Saved is the file in which a node keeps its last charts.
@@ -1654,20 +1699,23 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x1a.homeport.directory.ReportH\x00R\x06report\x12+\n" +
 	"\x03ask\x18\x05 \x01(\v2\x17.homeport.directory.AskH\x00R\x03ask\x12.\n" +
 	"\x04tell\x18\x06 \x01(\v2\x18.homeport.directory.TellH\x00R\x04tellB\x06\n" +
-	"\x04body\"s\n" +
+	"\x04body\"\x8d\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x1e\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\ainstant\x18\x04 \x01(\x03R\ainstant\"\x1e\n" +
 	"\x04Hint\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xee\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x8f\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x04near\x18\x03 \x03(\v2\x19.homeport.directory.DeltaR\x04near\x12+\n" +
 	"\x03far\x18\x04 \x03(\v2\x19.homeport.directory.DeltaR\x03far\x128\n" +
 	"\beditions\x18\x05 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\"\xcf\x02\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x1f\n" +
+	"\vtrust_until\x18\a \x01(\x03R\n" +
+	"trustUntil\"\x83\x03\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -1676,7 +1724,10 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x05 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1a\n" +
 	"\bstrained\x18\a \x01(\bR\bstrained\x12.\n" +
-	"\x05loads\x18\b \x03(\v2\x18.homeport.directory.LoadR\x05loads\"\xac\x01\n" +
+	"\x05loads\x18\b \x03(\v2\x18.homeport.directory.LoadR\x05loads\x12\x18\n" +
+	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
+	"\ainstant\x18\n" +
+	" \x01(\x03R\ainstant\"\xac\x01\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -1700,12 +1751,13 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05chart\x18\x01 \x01(\v2\x19.homeport.directory.ChartR\x05chart\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x93\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa9\x01\n" +
 	"\bExchange\x12\x17\n" +
 	"\x04pull\x18\x01 \x01(\x06H\x00R\x04pull\x88\x01\x01\x121\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x19.homeport.directory.DeltaR\x06deltas\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x06R\aedition\x12\x18\n" +
-	"\aleading\x18\x04 \x01(\bR\aleadingB\a\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonceB\a\n" +
 	"\x05_pull\"c\n" +
 	"\x05Saved\x12-\n" +
 	"\x04near\x18\x01 \x01(\v2\x19.homeport.directory.ChartR\x04near\x12+\n" +

@@ -239,6 +239,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Ticket = m.Ticket
 	r.Editions = m.Editions.CloneVT()
 	r.Version = m.Version
+	r.Instant = m.Instant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -276,6 +277,7 @@ func (m *Update) CloneVT() *Update {
 	r.Sequence = m.Sequence
 	r.Editions = m.Editions.CloneVT()
 	r.Revision = m.Revision
+	r.TrustUntil = m.TrustUntil
 	if rhs := m.Near; rhs != nil {
 		tmpContainer := make([]*Delta, len(rhs))
 		for k, v := range rhs {
@@ -313,6 +315,8 @@ func (m *Report) CloneVT() *Report {
 	r.DiskTotalBytes = m.DiskTotalBytes
 	r.DiskFull = m.DiskFull
 	r.Strained = m.Strained
+	r.Version = m.Version
+	r.Instant = m.Instant
 	if rhs := m.Loads; rhs != nil {
 		tmpContainer := make([]*Load, len(rhs))
 		for k, v := range rhs {
@@ -455,6 +459,7 @@ func (m *Exchange) CloneVT() *Exchange {
 	r := new(Exchange)
 	r.Edition = m.Edition
 	r.Leading = m.Leading
+	r.Nonce = m.Nonce
 	if rhs := m.Pull; rhs != nil {
 		tmpVal := *rhs
 		r.Pull = &tmpVal
@@ -1157,6 +1162,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Instant != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instant))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -1251,6 +1261,11 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrustUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustUntil))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1333,6 +1348,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Instant != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instant))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Loads) > 0 {
 		for iNdEx := len(m.Loads) - 1; iNdEx >= 0; iNdEx-- {
@@ -1746,6 +1771,12 @@ func (m *Exchange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Leading {
 		i--
@@ -2331,6 +2362,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.Instant != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instant))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2380,6 +2414,9 @@ func (m *Update) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.TrustUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrustUntil))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2418,6 +2455,12 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.Instant != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instant))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2567,6 +2610,9 @@ func (m *Exchange) SizeVT() (n int) {
 	}
 	if m.Leading {
 		n += 2
+	}
+	if m.Nonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3905,6 +3951,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instant", wireType)
+			}
+			m.Instant = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instant |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4191,6 +4256,25 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustUntil", wireType)
+			}
+			m.TrustUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4436,6 +4520,44 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instant", wireType)
+			}
+			m.Instant = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instant |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5305,6 +5427,16 @@ func (m *Exchange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leading = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
