@@ -279,4 +279,19 @@ var mutants = []mutant{
 		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
 	},
+	{
+		"trust credentials again without asking the other region",
+		[]edit{{"directory/trust.go", "case now < g.until:", "case true:"}},
+		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
+	},
+	{
+		"trust the credentials on old disks in a cut",
+		[]edit{{"directory/trust.go", " && st.alone()", ""}},
+		catcher{"internal/core", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
+	},
+	{
+		"acknowledge a revocation that a node lacks",
+		[]edit{{"directory/trust.go", "ends = max(ends, c.trustEnds)", ""}},
+		simulator,
+	},
 }

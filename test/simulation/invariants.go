@@ -35,6 +35,7 @@ type takeover struct {
 // watch checks, again and again, that no node holds a lease that the other region has waited out.
 func (r *run) watch() {
 	r.world.After(watchEvery, r.watch)
+	r.checkRevocations()
 	if len(r.leaders(pb.East)) > 1 || len(r.leaders(pb.West)) > 1 {
 		r.mixed += watchEvery
 	}

@@ -57,6 +57,8 @@ type run struct {
 	fences
 	truth truth
 	mixed time.Duration
+	// revocations are those of credentials that were acknowledged.
+	revocations []revocation
 	// lasting is the faults that end only when the cluster has recovered.
 	lasting []*history.Fault
 	// active counts the faults that are yet to be undone.
@@ -83,7 +85,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
 	}()
 
-	for _, part := range []func(){r.form, r.suffer, r.recover, r.checkCopies, r.observe} {
+	for _, part := range []func(){r.form, r.suffer, r.recover, r.checkCopies, r.checkCredentials, r.observe} {
 		if part(); len(r.errs) > 0 {
 			return result
 		}
@@ -141,6 +143,7 @@ func (r *run) form() {
 	}
 	r.world.Run(time.Second)
 	if r.awaitRest("the start") {
+		r.issueCredentials()
 		r.clients.createTenants()
 	}
 }
@@ -153,6 +156,7 @@ func (r *run) suffer() {
 	r.orphanReseed(rand.New(rand.NewPCG(r.seed, 21)))
 	r.planFaults()
 	r.planChores()
+	r.planRevocations(rand.New(rand.NewPCG(r.seed, 30)))
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
