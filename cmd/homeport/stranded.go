@@ -18,7 +18,8 @@ func strandedCommand() *cobra.Command {
 		Short: "Look at, replay or discard the writes that a takeover cut off",
 		Long: `A stranded write was acknowledged by a region that was taken over before the write had crossed the
 link. It has been undone, and waits in the ledger, which both regions hold, until someone decides.
-It is open, replayed, discarded, or superseded (its client made it again).`,
+It is open, replayed, discarded, or superseded (its client made it again). The creation of a tenant
+can be stranded too. It comes before that tenant's writes, and is replayed or discarded like them.`,
 	}, strandedListCommand(), strandedShowCommand(), strandedReplayCommand(), strandedDiscardCommand(), strandedExportCommand())
 }
 
@@ -68,7 +69,7 @@ func strandedListCommand() *cobra.Command {
 	stateFlag(command, &filter.State)
 	limit := command.Flags().Int("limit", 100, "stop after this many; 0 for all")
 	return remote(command, func(s *session, _ []string) error {
-		table := s.table("TENANT", "SEQ", "WRITTEN", "STATE", "WRITE", "ID")
+		table := s.table("TENANT", "SEQ", "WRITTEN", "STATE", "CONFLICT", "WRITE", "ID")
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
 				return table.end("", err)
@@ -77,10 +78,17 @@ func strandedListCommand() *cobra.Command {
 				defer s.note("There are more. Narrow them with --tenant, or see them all with --limit 0.")
 				break
 			}
-			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), describeOps(w.Ops), w.Id)
+			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), cmp.Or(w.Conflict.Name(), "-"), describeItem(w), w.Id)
 		}
 		return table.end("There are no such stranded writes.", nil)
 	})
+}
+
+func describeItem(w *pb.StrandedWrite) string {
+	if w.IsCreation() {
+		return "create the tenant, with its home in " + w.Home.Name()
+	}
+	return describeOps(w.Ops)
 }
 
 func strandedExportCommand() *cobra.Command {
@@ -94,16 +102,22 @@ func strandedExportCommand() *cobra.Command {
 	stateFlag(command, &filter.State)
 	return remote(command, func(s *session, _ []string) error {
 		s.json = true
-		exported, progress := 0, s.progress()
+		exported, abridged, progress := 0, 0, s.progress()
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
 			}
 			s.result(w, "")
 			exported++
+			if w.BeforeOmitted || w.CurrentOmitted {
+				abridged++
+			}
 			progress("%s", count(exported, "write"))
 		}
 		s.note("Exported %s.", count(exported, "stranded write"))
+		if abridged > 0 {
+			s.note("For %s, the before or current documents were too large to include. The stranded ones are all there.", count(abridged, "write"))
+		}
 		return nil
 	})
 }
@@ -128,25 +142,30 @@ func describeStranded(w *pb.StrandedWrite) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
 		w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
-	show := func(document []byte) string { return cmp.Or(oneLine(document), "(no record)") }
+	show := func(document []byte, omitted bool) string {
+		if omitted {
+			return "(too large to show)"
+		}
+		return cmp.Or(oneLine(document), "(no record)")
+	}
+	if w.IsCreation() {
+		fmt.Fprintf(&text, "\n  %s\n", describeItem(w))
+	}
 	for _, op := range w.Ops {
-		before := show(op.Before)
+		before := show(op.Before, w.BeforeOmitted)
 		if w.BeforeUnknown {
 			before = "(unknown)"
 		}
 		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n",
-			op.Key, before, show(op.Value), show(op.Current))
+			op.Key, before, show(op.Value, false), show(op.Current, w.CurrentOmitted))
 	}
 	switch {
 	case w.State != reconcile.Open:
 		fmt.Fprintf(&text, "\nIt was %s by %s at %s.", w.State.Name(), cmp.Or(w.ResolvedBy, "its client"), moment(w.ResolvedUnixMs))
-	case w.BeforeUnknown:
-		text.WriteString("\nIt is open, and what it found was lost with a region's disks. Discard it, or replay it with --force.")
-	case reconcile.Conflicts(w):
-		text.WriteString("\nIt is open, and a record is no longer what it found. Replay any earlier write to that record first;\n" +
-			"otherwise discard it, or replay it with --force.")
+	case w.Conflict != 0:
+		fmt.Fprintf(&text, "\nIt is open, and a replay without --force would be refused: %s.", w.Conflict.Explain(w.ConflictKey))
 	default:
-		text.WriteString("\nIt is open, and its records are as it found them, so a replay overwrites nothing newer.")
+		text.WriteString("\nIt is open, and a replay would undo nothing that was done since.")
 	}
 	return text.String()
 }

@@ -14,7 +14,7 @@ func strandedReplayCommand() *cobra.Command {
 		Use:   "replay [ID...]",
 		Short: "Make stranded writes again, each once",
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
-records have changed since is left open, unless --force lets it overwrite them. It is safe to
+records have been written since is left open, unless --force lets it overwrite them. It is safe to
 interrupt and to repeat.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}

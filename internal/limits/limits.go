@@ -25,6 +25,10 @@ const (
 	PageBytes        = 4 << 20
 )
 
+// StrandedContextBytes bounds the documents that an item of the ledger shows beside its own: what it
+// overwrote, and what its records hold now. There is room for a whole commit of each.
+const StrandedContextBytes = 2 * CommitBytes
+
 // Page returns how many items a request with this limit may be given.
 func Page(limit uint32) int { return int(min(cmp.Or(limit, DefaultPageItems), PageItems)) }
 

@@ -76,6 +76,70 @@ func (StrandedState) EnumDescriptor() ([]byte, []int) {
 	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+// StrandedConflict is why a replay without force would be refused. It is unspecified if it would not be.
+type StrandedConflict int32
+
+const (
+	StrandedConflict_STRANDED_CONFLICT_UNSPECIFIED StrandedConflict = 0
+	// One of its records has been put or deleted since, even if that left the same document.
+	StrandedConflict_STRANDED_CONFLICT_WRITTEN StrandedConflict = 1
+	// That cannot be ruled out.
+	StrandedConflict_STRANDED_CONFLICT_UNKNOWN StrandedConflict = 2
+	// It builds on an earlier item that has not been made again. Replaying that ends this conflict.
+	StrandedConflict_STRANDED_CONFLICT_EARLIER StrandedConflict = 3
+	// A different write has since used its idempotency key.
+	StrandedConflict_STRANDED_CONFLICT_KEY StrandedConflict = 4
+	// Its tenant's creation was stranded, and the name now belongs to no tenant, or perhaps to another.
+	StrandedConflict_STRANDED_CONFLICT_TENANT StrandedConflict = 5
+)
+
+// Enum value maps for StrandedConflict.
+var (
+	StrandedConflict_name = map[int32]string{
+		0: "STRANDED_CONFLICT_UNSPECIFIED",
+		1: "STRANDED_CONFLICT_WRITTEN",
+		2: "STRANDED_CONFLICT_UNKNOWN",
+		3: "STRANDED_CONFLICT_EARLIER",
+		4: "STRANDED_CONFLICT_KEY",
+		5: "STRANDED_CONFLICT_TENANT",
+	}
+	StrandedConflict_value = map[string]int32{
+		"STRANDED_CONFLICT_UNSPECIFIED": 0,
+		"STRANDED_CONFLICT_WRITTEN":     1,
+		"STRANDED_CONFLICT_UNKNOWN":     2,
+		"STRANDED_CONFLICT_EARLIER":     3,
+		"STRANDED_CONFLICT_KEY":         4,
+		"STRANDED_CONFLICT_TENANT":      5,
+	}
+)
+
+func (x StrandedConflict) Enum() *StrandedConflict {
+	p := new(StrandedConflict)
+	*p = x
+	return p
+}
+
+func (x StrandedConflict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StrandedConflict) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_homeportv1_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (StrandedConflict) Type() protoreflect.EnumType {
+	return &file_proto_homeportv1_admin_proto_enumTypes[1]
+}
+
+func (x StrandedConflict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StrandedConflict.Descriptor instead.
+func (StrandedConflict) EnumDescriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -244,8 +308,19 @@ type StrandedWrite struct {
 	ResolvedUnixMs int64  `protobuf:"varint,12,opt,name=resolved_unix_ms,json=resolvedUnixMs,proto3" json:"resolved_unix_ms,omitempty"`
 	// What it overwrote was lost with a region's disks, so no op has a before, and a replay must be forced.
 	BeforeUnknown bool `protobuf:"varint,13,opt,name=before_unknown,json=beforeUnknown,proto3" json:"before_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only an open item has one.
+	Conflict StrandedConflict `protobuf:"varint,14,opt,name=conflict,proto3,enum=homeport.v1.StrandedConflict" json:"conflict,omitempty"`
+	// The record that the conflict is about, if it is about one.
+	ConflictKey string `protobuf:"bytes,15,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
+	// "write", or "creation" for that of a tenant, which has seq zero and no ops.
+	Kind string `protobuf:"bytes,16,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Of a creation.
+	Home Region `protobuf:"varint,17,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	// These documents were too large to show, so no op has one.
+	BeforeOmitted  bool `protobuf:"varint,18,opt,name=before_omitted,json=beforeOmitted,proto3" json:"before_omitted,omitempty"`
+	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StrandedWrite) Reset() {
@@ -365,6 +440,48 @@ func (x *StrandedWrite) GetResolvedUnixMs() int64 {
 func (x *StrandedWrite) GetBeforeUnknown() bool {
 	if x != nil {
 		return x.BeforeUnknown
+	}
+	return false
+}
+
+func (x *StrandedWrite) GetConflict() StrandedConflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return StrandedConflict_STRANDED_CONFLICT_UNSPECIFIED
+}
+
+func (x *StrandedWrite) GetConflictKey() string {
+	if x != nil {
+		return x.ConflictKey
+	}
+	return ""
+}
+
+func (x *StrandedWrite) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *StrandedWrite) GetHome() Region {
+	if x != nil {
+		return x.Home
+	}
+	return Region_REGION_UNSPECIFIED
+}
+
+func (x *StrandedWrite) GetBeforeOmitted() bool {
+	if x != nil {
+		return x.BeforeOmitted
+	}
+	return false
+}
+
+func (x *StrandedWrite) GetCurrentOmitted() bool {
+	if x != nil {
+		return x.CurrentOmitted
 	}
 	return false
 }
@@ -565,7 +682,9 @@ type ResolveRequest struct {
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Discard bool                   `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
 	// Replay even over records that have changed since.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Answer with the item, but not its ops.
+	Brief         bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +736,13 @@ func (x *ResolveRequest) GetDiscard() bool {
 func (x *ResolveRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *ResolveRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -3107,7 +3233,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xa9\x03\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x94\x05\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3123,7 +3249,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vresolved_by\x18\v \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\f \x01(\x03R\x0eresolvedUnixMs\x12%\n" +
-	"\x0ebefore_unknown\x18\r \x01(\bR\rbeforeUnknown\"f\n" +
+	"\x0ebefore_unknown\x18\r \x01(\bR\rbeforeUnknown\x129\n" +
+	"\bconflict\x18\x0e \x01(\x0e2\x1d.homeport.v1.StrandedConflictR\bconflict\x12!\n" +
+	"\fconflict_key\x18\x0f \x01(\tR\vconflictKey\x12\x12\n" +
+	"\x04kind\x18\x10 \x01(\tR\x04kind\x12'\n" +
+	"\x04home\x18\x11 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12%\n" +
+	"\x0ebefore_omitted\x18\x12 \x01(\bR\rbeforeOmitted\x12'\n" +
+	"\x0fcurrent_omitted\x18\x13 \x01(\bR\x0ecurrentOmitted\"f\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -3137,11 +3269,12 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"\\\n" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"P\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"f\n" +
 	"\x0eResolveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"\x16\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xc5\x02\n" +
@@ -3342,7 +3475,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x13STRANDED_STATE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17STRANDED_STATE_REPLAYED\x10\x02\x12\x1c\n" +
 	"\x18STRANDED_STATE_DISCARDED\x10\x03\x12\x1d\n" +
-	"\x19STRANDED_STATE_SUPERSEDED\x10\x04B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
+	"\x19STRANDED_STATE_SUPERSEDED\x10\x04*\xcb\x01\n" +
+	"\x10StrandedConflict\x12!\n" +
+	"\x1dSTRANDED_CONFLICT_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19STRANDED_CONFLICT_WRITTEN\x10\x01\x12\x1d\n" +
+	"\x19STRANDED_CONFLICT_UNKNOWN\x10\x02\x12\x1d\n" +
+	"\x19STRANDED_CONFLICT_EARLIER\x10\x03\x12\x19\n" +
+	"\x15STRANDED_CONFLICT_KEY\x10\x04\x12\x1c\n" +
+	"\x18STRANDED_CONFLICT_TENANT\x10\x05B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
 	file_proto_homeportv1_admin_proto_rawDescOnce sync.Once
@@ -3356,93 +3496,96 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 	return file_proto_homeportv1_admin_proto_rawDescData
 }
 
-var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
-	(*Done)(nil),                    // 1: homeport.v1.Done
-	(*ListTenantsRequest)(nil),      // 2: homeport.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),     // 3: homeport.v1.ListTenantsResponse
-	(*StrandedWrite)(nil),           // 4: homeport.v1.StrandedWrite
-	(*StrandedOp)(nil),              // 5: homeport.v1.StrandedOp
-	(*ListStrandedRequest)(nil),     // 6: homeport.v1.ListStrandedRequest
-	(*ListStrandedResponse)(nil),    // 7: homeport.v1.ListStrandedResponse
-	(*ResolveRequest)(nil),          // 8: homeport.v1.ResolveRequest
-	(*ListTakeoversRequest)(nil),    // 9: homeport.v1.ListTakeoversRequest
-	(*ListTakeoversResponse)(nil),   // 10: homeport.v1.ListTakeoversResponse
-	(*Takeover)(nil),                // 11: homeport.v1.Takeover
-	(*LossWindow)(nil),              // 12: homeport.v1.LossWindow
-	(*Loss)(nil),                    // 13: homeport.v1.Loss
-	(*ListLossesRequest)(nil),       // 14: homeport.v1.ListLossesRequest
-	(*ListLossesResponse)(nil),      // 15: homeport.v1.ListLossesResponse
-	(*ClearLossesRequest)(nil),      // 16: homeport.v1.ClearLossesRequest
-	(*StatusRequest)(nil),           // 17: homeport.v1.StatusRequest
-	(*StatusResponse)(nil),          // 18: homeport.v1.StatusResponse
-	(*Link)(nil),                    // 19: homeport.v1.Link
-	(*ShardStatus)(nil),             // 20: homeport.v1.ShardStatus
-	(*NodeTraffic)(nil),             // 21: homeport.v1.NodeTraffic
-	(*DigestRequest)(nil),           // 22: homeport.v1.DigestRequest
-	(*DigestResponse)(nil),          // 23: homeport.v1.DigestResponse
-	(*TenantDigest)(nil),            // 24: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),             // 25: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 26: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),            // 27: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),         // 28: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 29: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 30: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 31: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 32: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 33: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 34: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 35: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 36: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 37: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 38: homeport.v1.Credential
-	(*PutCredentialRequest)(nil),    // 39: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 40: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 41: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 42: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 43: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 44: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 45: homeport.v1.AuditRecord
-	(Region)(0),                     // 46: homeport.v1.Region
-	(*Tenant)(nil),                  // 47: homeport.v1.Tenant
+	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
+	(*Done)(nil),                    // 2: homeport.v1.Done
+	(*ListTenantsRequest)(nil),      // 3: homeport.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),     // 4: homeport.v1.ListTenantsResponse
+	(*StrandedWrite)(nil),           // 5: homeport.v1.StrandedWrite
+	(*StrandedOp)(nil),              // 6: homeport.v1.StrandedOp
+	(*ListStrandedRequest)(nil),     // 7: homeport.v1.ListStrandedRequest
+	(*ListStrandedResponse)(nil),    // 8: homeport.v1.ListStrandedResponse
+	(*ResolveRequest)(nil),          // 9: homeport.v1.ResolveRequest
+	(*ListTakeoversRequest)(nil),    // 10: homeport.v1.ListTakeoversRequest
+	(*ListTakeoversResponse)(nil),   // 11: homeport.v1.ListTakeoversResponse
+	(*Takeover)(nil),                // 12: homeport.v1.Takeover
+	(*LossWindow)(nil),              // 13: homeport.v1.LossWindow
+	(*Loss)(nil),                    // 14: homeport.v1.Loss
+	(*ListLossesRequest)(nil),       // 15: homeport.v1.ListLossesRequest
+	(*ListLossesResponse)(nil),      // 16: homeport.v1.ListLossesResponse
+	(*ClearLossesRequest)(nil),      // 17: homeport.v1.ClearLossesRequest
+	(*StatusRequest)(nil),           // 18: homeport.v1.StatusRequest
+	(*StatusResponse)(nil),          // 19: homeport.v1.StatusResponse
+	(*Link)(nil),                    // 20: homeport.v1.Link
+	(*ShardStatus)(nil),             // 21: homeport.v1.ShardStatus
+	(*NodeTraffic)(nil),             // 22: homeport.v1.NodeTraffic
+	(*DigestRequest)(nil),           // 23: homeport.v1.DigestRequest
+	(*DigestResponse)(nil),          // 24: homeport.v1.DigestResponse
+	(*TenantDigest)(nil),            // 25: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),             // 26: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 27: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),            // 28: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),         // 29: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 30: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 31: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 32: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 33: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 34: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 35: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 36: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 37: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 38: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 39: homeport.v1.Credential
+	(*PutCredentialRequest)(nil),    // 40: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 41: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 42: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 43: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 44: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 45: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 46: homeport.v1.AuditRecord
+	(Region)(0),                     // 47: homeport.v1.Region
+	(*Tenant)(nil),                  // 48: homeport.v1.Tenant
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	46, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	47, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	47, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	48, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
-	5,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
-	0,  // 4: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
-	4,  // 5: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
-	11, // 6: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	46, // 7: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	12, // 8: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	46, // 9: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	12, // 10: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	13, // 11: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	46, // 12: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	19, // 13: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	46, // 14: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	20, // 15: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	21, // 16: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	46, // 17: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	24, // 18: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	47, // 19: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	46, // 20: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	46, // 21: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	46, // 22: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	46, // 23: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	33, // 24: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	36, // 25: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	38, // 26: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	38, // 27: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	45, // 28: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
+	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
+	47, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	0,  // 6: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
+	5,  // 7: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
+	12, // 8: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	47, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	13, // 10: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	47, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	13, // 12: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	14, // 13: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	47, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	20, // 15: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	47, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	21, // 17: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	22, // 18: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	47, // 19: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	25, // 20: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	48, // 21: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	47, // 22: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	47, // 23: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	47, // 24: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	47, // 25: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	34, // 26: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	37, // 27: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	39, // 28: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	39, // 29: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	46, // 30: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -3457,7 +3600,7 @@ func file_proto_homeportv1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,

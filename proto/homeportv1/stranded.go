@@ -2,6 +2,7 @@ package homeportv1
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -19,3 +20,35 @@ func ParseStrandedState(name string) (StrandedState, error) {
 	}
 	return 0, errors.New("state must be open, replayed, discarded or superseded")
 }
+
+// Name returns the conflict as HTTP spells it, such as "written", or nothing if there is none.
+func (c StrandedConflict) Name() string {
+	if c == StrandedConflict_STRANDED_CONFLICT_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(c.String(), "STRANDED_CONFLICT_"))
+}
+
+// Explain says what the conflict is, and what an operator can do about it. The record is the item's ConflictKey.
+func (c StrandedConflict) Explain(record string) string {
+	const choice = "; look at its records, then discard it or force the replay"
+	switch {
+	case c == StrandedConflict_STRANDED_CONFLICT_WRITTEN:
+		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) + choice
+	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
+		return "its tenant's creation was stranded, and a tenant that has the name now may be another; look at it, then discard this or force the replay"
+	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER && record == "":
+		return "its tenant's creation was stranded too; replay that first"
+	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
+		return fmt.Sprintf("it builds on an earlier stranded write to record %q; replay that first, or force this replay", record)
+	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
+		return "its idempotency key has since been used for a different write" + choice
+	case record != "":
+		return fmt.Sprintf("record %q may have been deleted since, and a replay would undo that", record) + choice
+	default:
+		return "what this write overwrote was lost with a region's disks" + choice
+	}
+}
+
+// IsCreation reports whether the item is a tenant's creation, and so has no ops.
+func (w *StrandedWrite) IsCreation() bool { return w.GetKind() == "creation" }

@@ -81,6 +81,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
+	c.keepTombstones(e)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
@@ -104,6 +105,7 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 			c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
 		}
 	}
+	c.dropTombstones(e)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	if e.IdempotencyKey != "" {

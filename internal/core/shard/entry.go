@@ -75,6 +75,7 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs,
 		})
 		c.recordLoss(e)
+		c.watchTenants(e.Term)
 		c.restated = true
 	case shardpb.Kind_KIND_REJOIN:
 		c.recordLoss(e)
@@ -83,7 +84,7 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		c.enactHandover(origin, offset, e, h)
 	}
 	for _, r := range e.Resolutions {
-		c.restate(r.Item, r.State, r.Actor, e.UnixMs)
+		c.enactResolution(r, e.UnixMs)
 	}
 }
 
@@ -94,12 +95,13 @@ func (c *change) retract(e *shardpb.Entry) {
 		c.retractWrite(e)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.forgetTakeover(e.Term)
+		c.unwatchTenants(e.Term)
 	}
 	for _, h := range e.Handovers {
 		c.retractHandover(h)
 	}
 	for _, r := range e.Resolutions {
-		c.restate(r.Item, pb.StrandedState_STRANDED_STATE_OPEN, "", 0)
+		c.retractResolution(r)
 	}
 }
 

@@ -31,9 +31,7 @@ func (c *change) create(r *shardpb.Create) Result {
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
 		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+2*uint64(len(c.state.Takeovers)), owner)
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Handovers: []*shardpb.Handover{
-			{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch},
-		}})
+		c.appendCreation(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
 	}
 	t := c.tenants.current(r.Tenant)
 	if r.Home != t.home && r.Home != t.firstHome {
@@ -109,6 +107,7 @@ func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry
 	t := c.edit(h.Tenant)
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
+		c.watchCreated(h.Tenant, c.account.Position(origin, offset).Term)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
 	if h.Epoch != h.WasEpoch {
@@ -120,6 +119,9 @@ func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry
 func (c *change) retractHandover(h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
+	if h.WasEpoch == 0 {
+		c.unwatchCreated(h.Tenant)
+	}
 	c.setHistory(h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
 	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(nil, max(h.Epoch, c.undoneEpoch(h.Tenant))))
 }

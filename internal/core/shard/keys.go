@@ -28,6 +28,8 @@ const secondBank = 0x80
 type table byte
 
 const (
+	tableWatches      table = 'a' // tenant: Watch
+	tableWatched      table = 'b' // tenant, 0, and a tombstone: nothing; or a remake: the item's branch
 	tableDictionaries table = 'd' // ID: dictionary
 	tableUndoneEpochs table = 'e' // tenant: the highest of its epochs that was undone here
 	tableHistory      table = 'h' // tenant: its latest epochs
@@ -97,7 +99,23 @@ func (k keys) receipt(generation uint32, h keyHash) []byte {
 func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
 func (k keys) item(name []byte) []byte    { return append(k.start(tableLedger, len(name)), name...) }
 
-// keyHash stands for a tenant's idempotency key. It is cryptographic because tenants choose the keys.
+// ofTenant returns the span of a table whose keys begin with a tenant and a 0.
+func (k keys) ofTenant(t table, tenant string) (start, end []byte) {
+	return k.named(t, tenant+"\x00"), k.named(t, tenant+"\x01")
+}
+
+// tombstone says that a write deleted a record. A record's newest comes first.
+func (k keys) tombstone(tenant, key string, seq uint64) []byte {
+	h := hashKey(tenant, key)
+	return binary.BigEndian.AppendUint64(append(k.named(tableWatched, tenant+"\x00d"), h[:]...), ^seq)
+}
+
+// remake says that a write was the replay or the retry of an item of the ledger.
+func (k keys) remake(tenant string, seq uint64, item []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(k.named(tableWatched, tenant+"\x00r"), seq), item...)
+}
+
+// keyHash stands for a tenant's idempotency key, or for a deleted record's key. It is cryptographic because tenants choose the keys.
 type keyHash [12]byte
 
 func hashKey(tenant, key string) keyHash {

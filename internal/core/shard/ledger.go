@@ -1,9 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -32,6 +32,24 @@ func itemName(p ownership.Position, e *shardpb.Entry) []byte {
 	return binary.AppendUvarint(name, p.Offset)
 }
 
+// itemPlace is where a write stood in its tenant's order and in its log. Both a stored record and an
+// item's name have it, so it links a stranded write to the one that it overwrote.
+type itemPlace struct{ epoch, seq, offset uint64 }
+
+// placeOf reads what itemName wrote.
+func placeOf(name []byte) (p itemPlace) {
+	_, numbers, _ := bytes.Cut(name, []byte{0})
+	p.epoch, p.seq = binary.BigEndian.Uint64(numbers), binary.BigEndian.Uint64(numbers[8:])
+	uvarints(numbers[24:], &p.offset)
+	return p
+}
+
+// branchOf is the same for the items that one takeover cut off one region's log. They may be of several
+// epochs and terms, if that region had taken over in turn and then lost to its rival.
+func branchOf(item *shardpb.Item) []byte {
+	return binary.AppendUvarint([]byte{byte(item.Origin)}, item.StrandedBy)
+}
+
 var idSpelling = base64.RawURLEncoding.Strict()
 
 func parseItemID(id string) (name []byte, tenant string, ok bool) {
@@ -50,25 +68,35 @@ func itemPosition(item *shardpb.Item) ownership.Position {
 	return ownership.Position{Origin: item.Origin, Incarnation: item.Write.Incarnation, Offset: item.Offset, Term: ownership.Term(item.Write.Term)}
 }
 
-// file counts a stranded entry and, if it is a write, puts it in the ledger and returns its item.
-func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) (item *shardpb.Item) {
+// file counts a stranded entry and, if it is a write or a creation, puts it in the ledger and returns its item.
+func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	c.restated = true
 	switch e.Kind {
 	case shardpb.Kind_KIND_REJOIN:
 		c.recordLoss(e) // what was lost stays lost, whatever became of the entry that says so
 	case shardpb.Kind_KIND_CREATION:
-		in.Creations++
+		for _, h := range e.Handovers { // it has one
+			in.Creations++
+			e.Tenant, e.Epoch = h.Tenant, h.Epoch
+			return c.addItem(in, p, e)
+		}
 	case shardpb.Kind_KIND_MOVE:
 		in.Moves += countTenants(e.Handovers)
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
-		c.state.StrandedOpen++
-		name := itemName(p, e)
-		e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
-		item = &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
-		c.set(c.item(name), codec.Encode(item))
-		c.addNamesake(hashKey(e.Tenant, replayKey(item)), name)
+		item := c.addItem(in, p, e)
+		c.addNamesake(hashKey(e.Tenant, replayKey(item)), itemName(p, e))
+		return item
 	}
+	return nil
+}
+
+func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+	e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
+	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
+	c.set(c.item(name), codec.Encode(item))
+	c.state.StrandedOpen++
+	c.watchItem(name, item)
 	return item
 }
 
@@ -91,8 +119,8 @@ func (c *change) noteIfRetried(f *filing, item *shardpb.Item) {
 	if c.tenants.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
-	if made, _ := c.madeAgain(item); made {
-		f.retried = append(f.retried, &shardpb.Resolution{Item: itemName(itemPosition(item), item.Write), State: superseded})
+	if v := judgeRetry(item, c); v.made {
+		f.retried = append(f.retried, &shardpb.Resolution{Item: itemName(itemPosition(item), item.Write), State: superseded, RemadeBy: v.madeBy})
 	}
 }
 
@@ -138,22 +166,37 @@ func (c *change) actOn(f *filing) {
 	}
 }
 
-// restate sets an item's state.
-func (c *change) restate(name []byte, state pb.StrandedState, actor string, unixMs int64) {
+func (c *change) enactResolution(r *shardpb.Resolution, unixMs int64) {
+	if item := c.restate(r.Item, r.State, r.Actor, unixMs); item != nil && r.RemadeBy != 0 {
+		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), branchOf(item))
+	}
+}
+
+func (c *change) retractResolution(r *shardpb.Resolution) {
+	if item := c.restate(r.Item, open, "", 0); item != nil && r.RemadeBy != 0 {
+		c.delete(c.remake(item.Write.Tenant, r.RemadeBy, r.Item))
+	}
+}
+
+// restate sets an item's state, and returns the item if the ledger has it.
+func (c *change) restate(name []byte, state pb.StrandedState, actor string, unixMs int64) *shardpb.Item {
 	item := &shardpb.Item{}
 	if !c.load(c.item(name), item) {
-		return
+		return nil
 	}
-	if item.State == open {
-		c.state.StrandedOpen--
-	}
-	if state == open {
-		c.state.StrandedOpen++
-	}
+	c.editWatch(item.Write.Tenant, func(w *shardpb.Watch) {
+		if item.State == open {
+			c.state.StrandedOpen, w.Open = c.state.StrandedOpen-1, w.Open-1
+		}
+		if state == open {
+			c.state.StrandedOpen, w.Open = c.state.StrandedOpen+1, w.Open+1
+		}
+	})
 	c.state.StrandedStates |= 1 << state
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, actor, unixMs
 	c.set(c.item(name), codec.Encode(item))
 	c.restated = true
+	return item
 }
 
 // mayList reports whether the ledger may have an item in a state, so that it is worth a scan.
@@ -165,39 +208,4 @@ func (v *view) mayList(state pb.StrandedState) bool {
 		return v.strandedOpen > 0
 	}
 	return true
-}
-
-// describeItem shows an item beside its records as they are now.
-func (s *source) describeItem(name []byte, item *shardpb.Item) *pb.StrandedWrite {
-	w := item.Write
-	described := &pb.StrandedWrite{
-		Id: idSpelling.EncodeToString(name), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
-		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
-		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, BeforeUnknown: w.Undo == nil,
-	}
-	for i, op := range w.Ops {
-		described.Ops = append(described.Ops, &pb.StrandedOp{
-			Key: op.Key, Before: s.documentBefore(w, i), Value: s.unpack(op.Value),
-			Current: s.unpack(parseRecord(s.get(s.record(w.Tenant, op.Key))).packed),
-		})
-	}
-	return described
-}
-
-// documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
-func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
-	if op >= len(w.GetUndo().GetBefore()) {
-		return nil
-	}
-	before, refers := reference(w.Undo.Before[op])
-	if refers {
-		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.offset}
-		var earlier shardpb.Item
-		if !s.load(s.item(itemName(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.epoch, Seq: before.seq})), &earlier) {
-			s.check(fmt.Errorf("a stranded write overwrote that of entry %d, which the ledger lacks", before.offset))
-			return nil
-		}
-		before.packed = documentLeft(earlier.Write, w.Ops[op].Key)
-	}
-	return s.unpack(before.packed)
 }

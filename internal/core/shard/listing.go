@@ -11,8 +11,11 @@ import (
 
 // These are one shard's part of the region's lists. A cursor is the first item of the next page.
 
-// itemsScannedPerPage bounds the work of a filtered page of the ledger.
-const itemsScannedPerPage = 100_000
+// These bound the work of a page of the ledger, which may pass over many items, and read far more than it shows.
+const (
+	itemsScannedPerPage = 100_000
+	bytesReadPerPage    = 64 << 20
+)
 
 func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	r.doubt()
@@ -36,7 +39,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 	r.doubt()
 	start, end := r.table(tableLedger)
 	if q.Tenant != "" {
-		start, end = r.named(tableLedger, q.Tenant+"\x00"), r.named(tableLedger, q.Tenant+"\x01")
+		start, end = r.ofTenant(tableLedger, q.Tenant)
 	}
 	if q.Cursor != "" {
 		name, _, ok := parseItemID(q.Cursor)
@@ -48,21 +51,45 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 	if !r.view.mayList(q.State) {
 		end = start
 	}
-	list, p, scanned := &pb.ListStrandedResponse{}, newPage(q.Limit), 0
+	var list *pb.ListStrandedResponse
+	r.atOneMoment(func() { list = r.pageOfLedger(q, start, end) }) // a verdict rests on several keys
+	return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: list}}
+}
+
+// pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes
+// an item larger than a page only as its first.
+func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb.ListStrandedResponse {
+	list, room, work := &pb.ListStrandedResponse{}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	r.scan(start, end, func(key, value []byte) bool {
-		item := &shardpb.Item{}
-		r.check(item.UnmarshalVT(value))
-		if scanned++; scanned < itemsScannedPerPage && q.State != 0 && item.State != q.State {
-			return true
-		}
-		if described := r.describeItem(r.rest(key), item); scanned < itemsScannedPerPage && p.take(described.SizeVT()) {
-			list.Items = append(list.Items, described)
-		} else {
-			list.Next = described.Id
+		if room.full() || !work.take(len(value)) {
+			list.Next = idSpelling.EncodeToString(r.rest(key))
+		} else if item := r.itemIn(q.State, value); item != nil {
+			fetched := r.fetched
+			described := r.describeItem(r.rest(key), item, r)
+			r.describeOps(described, item.Write)
+			work.bytes -= r.fetched - fetched
+			if size := described.SizeVT(); len(list.Items) > 0 && size > room.bytes {
+				list.Next = described.Id
+			} else {
+				room.take(size)
+				list.Items = append(list.Items, described)
+			}
 		}
 		return list.Next == ""
 	})
-	return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: list}}
+	return list
+}
+
+// itemIn decodes a stored item if it is in a state, or the state is zero.
+func (r *reading) itemIn(state pb.StrandedState, stored []byte) *shardpb.Item {
+	item := &shardpb.Item{}
+	if r.check(item.UnmarshalVTUnsafe(stored)); r.err != nil || state != 0 && item.State != state {
+		return nil
+	}
+	// The answer keeps the item's strings, and a scan reuses the bytes that they are in.
+	item.Reset()
+	r.check(item.UnmarshalVT(stored))
+	return item
 }
 
 // BadCursor refuses a cursor that no page gave.

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"bytes"
-	"slices"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -44,17 +41,6 @@ func siftNamesakes(s *sieve, key []byte) {
 	}
 }
 
-// madeAgain reports whether an item's write has since been made here, and whether a different write has
-// taken its key. Only receipts are asked, and not its namesakes' states, since they expire with the key.
-func (c *change) madeAgain(item *shardpb.Item) (made, keyTaken bool) {
-	w, key := item.Write, replayKey(item)
-	first := c.findReceipt(w.Tenant, key)
-	if first == nil || first.fingerprint == w.Fingerprint {
-		return first != nil, false
-	}
-	return c.findReceipt(w.Tenant, spareKey(key, w.Fingerprint)) != nil, true
-}
-
 // supersedeNamesakes makes a write close the open items that it repeats.
 func (c *change) supersedeNamesakes(e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
@@ -62,9 +48,8 @@ func (c *change) supersedeNamesakes(e *shardpb.Entry) {
 	}
 	for _, name := range c.findNamesakes(hashKey(e.Tenant, e.IdempotencyKey)) {
 		var item shardpb.Item
-		resolved := slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return bytes.Equal(r.Item, name) })
-		if !resolved && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
-			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded})
+		if !resolves(e.Resolutions, name) && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
+			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq})
 		}
 	}
 }

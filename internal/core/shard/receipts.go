@@ -56,6 +56,17 @@ func (s *Shard) Remembers(tenant, key string) bool {
 	return s.findReceipt(s.source(s.group.Store()), tenant, key) != nil
 }
 
+// findReceipt asks the store for every generation, since only the loop may use the Bloom filter.
+func (r *reading) findReceipt(tenant, key string) *receipt {
+	h, newest := hashKey(tenant, key), r.shard.ahead.Load().receiptGeneration
+	for back := range min(newest+1, liveGenerations) {
+		if found := parseReceipt(r.get(r.receipt(newest-back, h))); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
 func (c *change) findReceipt(tenant, key string) *receipt {
 	return c.shard.findReceipt(&c.source, tenant, key)
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -37,7 +36,11 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 	}
 	item = &shardpb.Item{}
 	c.load(c.item(name), item)
-	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: c.describeItem(name, item)}}}
+	described := c.describeItem(name, item, c)
+	if !r.Request.Brief {
+		c.describeOps(described, item.Write)
+	}
+	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}}
 }
 
 // NoSuchItem refuses an id that the ledger does not have.
@@ -52,34 +55,26 @@ func (c *change) close(r *shardpb.Resolution) {
 // replay makes a stranded write again, under its own idempotency key, so that the replay and the
 // client's retry are between them applied once.
 func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
-	w := item.Write
-	if !c.tenants.current(w.Tenant).exists() {
-		return noSuchTenant(w.Tenant)
-	}
-	made, keyTaken := c.madeAgain(item)
-	if made {
-		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor})
+	w, v := item.Write, c.judge(item, c)
+	switch {
+	case v.made:
+		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
 		return nil
-	}
-	if keyTaken && !r.Request.Force {
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "its idempotency key has since been used for a different write; compare them, then discard it or force the replay")
-	}
-	if w.Undo == nil && !r.Request.Force {
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "what this write overwrote was lost with a region's disks; look at its records, then discard it or force the replay")
+	case !isCreation(item) && !c.tenants.current(w.Tenant).exists():
+		return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; replay that first, or create it with PUT /v1/tenants/%[1]s", w.Tenant)
+	case v.conflict != noConflict && !r.Request.Force:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
+	case isCreation(item):
+		c.replayCreation(name, item, r.Actor)
+		return nil
 	}
 	before, e := c.overwritten(w.Tenant, w.Ops, false)
 	if e != nil {
 		return e
 	}
-	// Documents are compared, not ETags, so that a run of stranded writes to one record replays in order.
-	for i, op := range w.Ops {
-		if !r.Request.Force && !bytes.Equal(c.unpack(parseRecord(before[i].stored).packed), c.documentBefore(w, i)) {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q is no longer what this write found; compare them, then discard it or force the replay", op.Key)
-		}
-	}
 	c.write(&shardpb.Entry{
-		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: keyTaken, Fingerprint: w.Fingerprint,
-		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor}},
+		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint,
+		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.tenants.current(w.Tenant).seq + 1}},
 	}, before)
 	return nil
 }

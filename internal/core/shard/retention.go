@@ -33,6 +33,7 @@ func (c *change) tick(t *shardpb.Tick) {
 	state.OwedBytes += t.OwedBytes
 	c.deliver(t.Term, t.Delivered)
 	c.dropUndos()
+	c.endWatches()
 	if oldest := state.Milestones[0]; expired(oldest) {
 		c.trim(c.here, min(oldest.OutboxEnd, c.unneeded()))
 		c.trim(c.here.Other(), oldest.InboxEnd)

@@ -92,6 +92,7 @@ func (c *change) adopt(ruler *shardpb.State) {
 	state.StrandedOpen, state.StrandedStates = ruler.StrandedOpen, ruler.StrandedStates
 	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
+	c.reviewWatches()
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {
 		if loss.Log == pb.LogName(c.here, c.shard.ID) {

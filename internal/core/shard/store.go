@@ -9,6 +9,7 @@ type source struct {
 	from         keyspace.Reader
 	dictionaries *dictionaries
 	err          error
+	fetched      int // bytes, by get
 }
 
 func (s *source) check(err error) {
@@ -21,6 +22,7 @@ func (s *source) check(err error) {
 func (s *source) get(key []byte) []byte {
 	value, err := s.from.Get(key)
 	s.check(err)
+	s.fetched += len(value)
 	return value
 }
 

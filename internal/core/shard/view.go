@@ -14,6 +14,8 @@ type view struct {
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
 	strandedStates uint32
+	// receiptGeneration is the newest.
+	receiptGeneration uint32
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -33,7 +35,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		state := s.state.CloneVT()
 		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
-		v.losses = state.Losses
+		v.losses, v.receiptGeneration = state.Losses, state.ReceiptGeneration
 	} else {
 		v.Account = &ownership.Account{
 			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,

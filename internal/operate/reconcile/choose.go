@@ -5,7 +5,6 @@
 package reconcile
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -23,7 +22,7 @@ const Open = pb.StrandedState_STRANDED_STATE_OPEN
 // Filter chooses writes. A zero field chooses any.
 type Filter struct {
 	Tenants []string
-	// KeyPrefix chooses a whole write if any of its keys has it.
+	// KeyPrefix chooses a whole write if any of its keys has it, and no tenant's creation.
 	KeyPrefix string
 	Term      uint64
 	State     pb.StrandedState
@@ -34,7 +33,7 @@ func (f Filter) Narrows() bool { return len(f.Tenants) > 0 || f.KeyPrefix != "" 
 
 func (f Filter) admits(w *pb.StrandedWrite) bool {
 	prefixed := func(op *pb.StrandedOp) bool { return strings.HasPrefix(op.Key, f.KeyPrefix) }
-	return (f.Term == 0 || w.Term == f.Term) && slices.ContainsFunc(w.Ops, prefixed)
+	return (f.Term == 0 || w.Term == f.Term) && (f.KeyPrefix == "" || slices.ContainsFunc(w.Ops, prefixed))
 }
 
 // Writes yields what the filter chooses, each tenant's writes in the order they were made.
@@ -60,23 +59,23 @@ func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.Stran
 
 // Find returns the write with this id.
 func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, error) {
-	if tenant, ok := shard.TenantOfStranded(id); ok {
-		for w, err := range c.Stranded(ctx, tenant, 0) {
-			if err != nil || w.Id == id {
-				return w, err
-			}
-		}
+	tenant, ok := shard.TenantOfStranded(id)
+	if !ok {
+		return nil, unknown(id)
+	}
+	list := &pb.ListStrandedRequest{Tenant: tenant, Cursor: id, Limit: 1} // an id serves as its tenant's cursor
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
+	if err != nil {
+		return nil, err
+	}
+	if items := response.GetListStranded().GetItems(); len(items) > 0 && items[0].Id == id {
+		return items[0], nil
 	}
 	return nil, unknown(id)
 }
 
 func unknown(id string) error {
 	return fmt.Errorf("no stranded write has the id %q; `homeport stranded list` shows them", id)
-}
-
-// Conflicts reports whether a record may have changed since the write found it.
-func Conflicts(w *pb.StrandedWrite) bool {
-	return w.BeforeUnknown || slices.ContainsFunc(w.Ops, func(op *pb.StrandedOp) bool { return !bytes.Equal(op.Before, op.Current) })
 }
 
 // Choice is the ids of some writes, by tenant, in the order that they are to be resolved.

@@ -59,7 +59,7 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 			// Either region would do, but the other would add a round trip to each write in turn.
 			known, _ := cluster.Tenant(inner, tenant)
 			for _, id := range ids {
-				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay}
+				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay, Brief: true}
 				w, err := resolve(inner, cluster, known.GetOwner(), request)
 				if err != nil && !aboutTheWrite(err) {
 					return fmt.Errorf("stopped at tenant %s: %w", tenant, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -133,22 +135,24 @@ func (c *comparison) compareLedgers(ctx context.Context, tenant string) (string,
 	if err := cmp.Or(eastErr, westErr); err != nil {
 		return "", err
 	}
-	if ids := differing(east, west, func(a, b *pb.StrandedWrite) bool { return proto.Equal(a, b) }); ids != "" {
+	if ids := differing(east, west, func(a, b [sha256.Size]byte) bool { return a == b }); ids != "" {
 		return "these stranded writes differ: " + ids, nil
 	}
 	return "", nil
 }
 
-func (r region) ledger(ctx context.Context, tenant string) (map[string]*pb.StrandedWrite, error) {
-	writes := map[string]*pb.StrandedWrite{}
+// ledger returns a hash of each of a tenant's items, which may together be larger than memory.
+func (r region) ledger(ctx context.Context, tenant string) (map[string][sha256.Size]byte, error) {
+	writes := map[string][sha256.Size]byte{}
 	for w, err := range r.client.Stranded(ctx, tenant, 0) {
 		if err != nil {
 			return nil, err
 		}
+		w.Conflict, w.ConflictKey, w.CurrentOmitted = 0, "", false // like current, they are the records', not the ledger's
 		for _, op := range w.Ops {
-			op.Current = nil // the record's, not the ledger's
+			op.Current = nil
 		}
-		writes[w.Id] = w
+		writes[w.Id] = sha256.Sum256(codec.Encode(w))
 	}
 	return writes, nil
 }

@@ -1687,10 +1687,12 @@ func (x *Handover) GetWasEpoch() uint64 {
 
 // Resolution closes an open item of the ledger.
 type Resolution struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Item          []byte                   `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
-	State         homeportv1.StrandedState `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
-	Actor         string                   `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	state protoimpl.MessageState   `protogen:"open.v1"`
+	Item  []byte                   `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	State homeportv1.StrandedState `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
+	Actor string                   `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The seq of the tenant's write that made the item again, if one did.
+	RemadeBy      uint64 `protobuf:"varint,4,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,10 +1748,17 @@ func (x *Resolution) GetActor() string {
 	return ""
 }
 
-// Item is a stranded write in the ledger.
+func (x *Resolution) GetRemadeBy() uint64 {
+	if x != nil {
+		return x.RemadeBy
+	}
+	return 0
+}
+
+// Item is a stranded write or creation in the ledger.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With its incarnation and term.
+	// With its incarnation and term. A creation is given its tenant and epoch too.
 	Write          *Entry                   `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	Origin         homeportv1.Region        `protobuf:"varint,2,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
 	Offset         uint64                   `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1840,6 +1849,203 @@ func (x *Item) GetResolvedUnixMs() int64 {
 	return 0
 }
 
+// Watch is kept for a tenant from a takeover until none of its stranded writes is open.
+type Watch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Periods []*WatchPeriod `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
+	Forks   []*Fork        `protobuf:"bytes,2,rep,name=forks,proto3" json:"forks,omitempty"`
+	// Counts its open items.
+	Open uint64 `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`
+	// Names its items that are creations.
+	Creations     [][]byte `protobuf:"bytes,4,rep,name=creations,proto3" json:"creations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Watch) GetPeriods() []*WatchPeriod {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *Watch) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *Watch) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Watch) GetCreations() [][]byte {
+	if x != nil {
+		return x.Creations
+	}
+	return nil
+}
+
+// WatchPeriod runs from one takeover to the next.
+type WatchPeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The tenant's seq when it began.
+	AfterSeq uint64 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	// Counts the deletes in it, with or without a tombstone.
+	Deletes       int64 `protobuf:"varint,3,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPeriod) Reset() {
+	*x = WatchPeriod{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPeriod) ProtoMessage() {}
+
+func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
+func (*WatchPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchPeriod) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WatchPeriod) GetAfterSeq() uint64 {
+	if x != nil {
+		return x.AfterSeq
+	}
+	return 0
+}
+
+func (x *WatchPeriod) GetDeletes() int64 {
+	if x != nil {
+		return x.Deletes
+	}
+	return 0
+}
+
+// Fork is where a branch of a tenant's stranded writes left its order.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term that the first of them was written in.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	AfterSeq      uint64 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
+	Branch        []byte `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Fork) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Fork) GetAfterSeq() uint64 {
+	if x != nil {
+		return x.AfterSeq
+	}
+	return 0
+}
+
+func (x *Fork) GetBranch() []byte {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
 // Namesakes lists the ledger's items that carry one idempotency key.
 type Namesakes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1850,7 +2056,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2068,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2081,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -1892,8 +2098,12 @@ type State struct {
 	Account      *ownership.Account     `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	StrandedOpen uint64                 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
 	// A bit for each state that an item of the ledger has been put in.
-	StrandedStates uint32            `protobuf:"varint,40,opt,name=stranded_states,json=strandedStates,proto3" json:"stranded_states,omitempty"`
-	Takeovers      []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
+	StrandedStates uint32 `protobuf:"varint,40,opt,name=stranded_states,json=strandedStates,proto3" json:"stranded_states,omitempty"`
+	// Some tenant may have a Watch.
+	Watching bool `protobuf:"varint,73,opt,name=watching,proto3" json:"watching,omitempty"`
+	// Some watches may be ended, once the other region has the outbox up to here.
+	ReviewWatchesAt *uint64           `protobuf:"varint,74,opt,name=review_watches_at,json=reviewWatchesAt,proto3,oneof" json:"review_watches_at,omitempty"`
+	Takeovers       []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// The latest orders that were carried out.
 	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	// Why it is halted.
@@ -1934,7 +2144,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2156,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2169,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -1979,6 +2189,20 @@ func (x *State) GetStrandedOpen() uint64 {
 func (x *State) GetStrandedStates() uint32 {
 	if x != nil {
 		return x.StrandedStates
+	}
+	return 0
+}
+
+func (x *State) GetWatching() bool {
+	if x != nil {
+		return x.Watching
+	}
+	return false
+}
+
+func (x *State) GetReviewWatchesAt() uint64 {
+	if x != nil && x.ReviewWatchesAt != nil {
+		return *x.ReviewWatchesAt
 	}
 	return 0
 }
@@ -2150,7 +2374,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2386,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2399,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2224,7 +2448,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2460,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2473,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2286,7 +2510,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2522,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2535,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2353,7 +2577,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2589,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2602,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2404,7 +2628,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2640,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2653,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -2449,7 +2673,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2685,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2698,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -2622,12 +2846,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12.\n" +
 	"\bwas_home\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\awasHome\x120\n" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
-	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\"h\n" +
+	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\"\x85\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
-	"\x05actor\x18\x03 \x01(\tR\x05actor\"\x96\x02\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
+	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\"\x96\x02\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -2637,13 +2862,28 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x1f\n" +
 	"\vresolved_by\x18\x06 \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
-	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"!\n" +
+	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"\x9c\x01\n" +
+	"\x05Watch\x125\n" +
+	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
+	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
+	"\x04open\x18\x03 \x01(\x04R\x04open\x12\x1c\n" +
+	"\tcreations\x18\x04 \x03(\fR\tcreations\"X\n" +
+	"\vWatchPeriod\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x18\n" +
+	"\adeletes\x18\x03 \x01(\x03R\adeletes\"O\n" +
+	"\x04Fork\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
+	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\a\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xc1\b\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
-	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12<\n" +
+	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12\x1a\n" +
+	"\bwatching\x18I \x01(\bR\bwatching\x12/\n" +
+	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
@@ -2673,7 +2913,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
-	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionaries\"\x9c\x01\n" +
+	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
+	"\x12_review_watches_at\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -2725,7 +2966,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
@@ -2747,25 +2988,28 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Handover)(nil),                  // 17: homeport.shard.Handover
 	(*Resolution)(nil),                // 18: homeport.shard.Resolution
 	(*Item)(nil),                      // 19: homeport.shard.Item
-	(*Namesakes)(nil),                 // 20: homeport.shard.Namesakes
-	(*State)(nil),                     // 21: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 22: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 23: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 24: homeport.shard.Milestone
-	(*LossRecord)(nil),                // 25: homeport.shard.LossRecord
-	(*Losses)(nil),                    // 26: homeport.shard.Losses
-	(*ClearLosses)(nil),               // 27: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),  // 28: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 29: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 30: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 31: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 32: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 33: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 34: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),           // 35: homeport.v1.Loss
+	(*Watch)(nil),                     // 20: homeport.shard.Watch
+	(*WatchPeriod)(nil),               // 21: homeport.shard.WatchPeriod
+	(*Fork)(nil),                      // 22: homeport.shard.Fork
+	(*Namesakes)(nil),                 // 23: homeport.shard.Namesakes
+	(*State)(nil),                     // 24: homeport.shard.State
+	(*TakeoverRecord)(nil),            // 25: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),               // 26: homeport.shard.OrderRecord
+	(*Milestone)(nil),                 // 27: homeport.shard.Milestone
+	(*LossRecord)(nil),                // 28: homeport.shard.LossRecord
+	(*Losses)(nil),                    // 29: homeport.shard.Losses
+	(*ClearLosses)(nil),               // 30: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),  // 31: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 32: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 33: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 34: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 35: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 36: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 37: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),           // 38: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	28, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	31, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -2777,49 +3021,51 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
 	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	26, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	27, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	29, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	30, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	2,  // 14: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	29, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	29, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	30, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	29, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	32, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	32, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	33, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	32, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
 	7,  // 19: homeport.shard.Batch.drain:type_name -> homeport.shard.Drain
 	7,  // 20: homeport.shard.Tick.drain:type_name -> homeport.shard.Drain
-	31, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	34, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
 	15, // 22: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	29, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	21, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	32, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	24, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	0,  // 25: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	32, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	35, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	16, // 27: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	17, // 28: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	18, // 29: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	33, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	29, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	29, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	29, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	29, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	29, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	34, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	36, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	32, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	32, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	32, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	32, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	32, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	37, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	15, // 37: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	29, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	34, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	31, // 40: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	22, // 41: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	23, // 42: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	25, // 43: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	24, // 44: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	7,  // 45: homeport.shard.State.drain:type_name -> homeport.shard.Drain
-	33, // 46: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	33, // 47: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	35, // 48: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	25, // 49: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	32, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	37, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	21, // 40: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	22, // 41: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	34, // 42: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	25, // 43: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	26, // 44: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	28, // 45: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	27, // 46: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	7,  // 47: homeport.shard.State.drain:type_name -> homeport.shard.Drain
+	36, // 48: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	36, // 49: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	38, // 50: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	28, // 51: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -2845,13 +3091,14 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
 	}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,8 @@ import { plural } from '../lib/format.js';
 // A write may have a thousand records of a megabyte. This much is shown unasked.
 const [fewRecords, fewFields, fewCharacters] = [5, 8, 120];
 
+const tooLarge = 'Too large to show';
+
 // The page is drawn every second, and a record is worked through only once.
 function remembered(work) {
   const results = new WeakMap();
@@ -38,10 +40,13 @@ function cells([before, stranded, current], draw) {
   return [h('td', draw(before)), h('td', { class: stranded !== before && 'stranded-change' }, draw(stranded)), h('td', { class: since }, draw(current))];
 }
 
-function record(op, beforeUnknown) {
+function record(op, item) {
   const { first, more, same } = compared(op);
-  const absent = op.before === null && !beforeUnknown;
-  const presence = [beforeUnknown ? 'Unknown' : absent && 'Absent', op.value === null ? 'Deleted' : absent && 'Created', op.current === null && 'Absent'];
+  const unseen = item.before_unknown ? 'Unknown' : item.before_omitted && tooLarge;
+  const absent = op.before === null && !unseen;
+  const presence = [
+    unseen || (absent && 'Absent'), op.value === null ? 'Deleted' : absent && 'Created', item.current_omitted ? tooLarge : op.current === null && 'Absent',
+  ];
   const hidden = [more > 0 && `${plural(more, 'more field differs', 'more fields differ')}`, same > 0 && `${plural(same, 'field is', 'fields are')} the same`];
   return h('tbody',
     h('tr.record', h('th', { scope: 'rowgroup' }, op.key), presence.map(word => h('td', word))),
@@ -56,7 +61,7 @@ export function comparison(item) {
   return [
     h('table.comparison',
       h('thead', h('tr', ['Record', 'Before', 'Stranded', 'Current'].map(name => h('th', { scope: 'col' }, name)))),
-      (unfolded.has(item) ? ops : ops.slice(0, fewRecords)).map(op => record(op, item.before_unknown))),
+      (unfolded.has(item) ? ops : ops.slice(0, fewRecords)).map(op => record(op, item))),
     ops.length > fewRecords && unfold(item, `All ${plural(ops.length, 'record')} of this write`),
   ];
 }

@@ -5,32 +5,47 @@ import { getPage, post, query, watch } from '../lib/api.js';
 import { confirm } from '../lib/dialog.js';
 import { parseLedger } from '../lib/documents.js';
 import { h, redraw } from '../lib/dom.js';
-import { count, moment, plural } from '../lib/format.js';
+import { count, moment, plural, title } from '../lib/format.js';
 import { badge, empty, filter, heading, pager, search, shown, tenantLink, trouble } from '../lib/parts.js';
 import { comparison } from './comparison.js';
 
 const states = { open: 'Open', replayed: 'Replayed', discarded: 'Discarded', superseded: 'Superseded', any: 'All' };
 
+// Refusals that leave one write open, and say nothing of the next.
+const aboutOneWrite = new Set(['precondition_failed', 'conflict', 'tenant_not_found', 'too_large']);
+
 const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, state: state !== 'any' && state, cursor, limit }, parseLedger);
 const resolve = (item, how, body) => post(`stranded/${item.id}/${how}`, body, parseLedger);
+
+// An answer leaves out those of these members that are not set.
+const update = (item, fresh) => Object.assign(item, { problem: null, conflict_key: '', before_omitted: false, current_omitted: false }, fresh);
 
 export function ledger({ cluster, parameters: { tenant = '', state = 'open', cursor } }) {
   const page = watch(() => list(tenant, state, cursor, 25));
 
   /** A decided item stays where it is, and its neighbours learn what its records now hold. */
   function learn(resolved) {
-    const current = new Map(resolved.ops.map(op => [op.key, op.current]));
+    const current = new Map(resolved.current_omitted ? [] : resolved.ops.map(op => [op.key, op.current]));
     for (const item of page.value.items.filter(each => each.tenant === resolved.tenant)) {
-      if (item.id === resolved.id) Object.assign(item, resolved, { problem: null });
+      if (item.id === resolved.id) update(item, resolved);
+      if (item.current_omitted) continue;
       item.ops = item.ops.map(op => (current.has(op.key) && current.get(op.key) !== op.current ? { ...op, current: current.get(op.key) } : op));
     }
     redraw();
   }
+  /** Whether a neighbour conflicts after a decision is for the cluster to say. An id serves as a cursor. */
+  async function judgeAgain(name) {
+    const items = page.value.items.filter(each => each.tenant === name && each.state === 'open');
+    const again = items.length ? await list(name, 'open', items[0].id, items.length).catch(() => null) : null;
+    for (const fresh of again?.items ?? []) update(items.find(each => each.id === fresh.id) ?? {}, fresh);
+    redraw();
+  }
+  const learnOne = resolved => judgeAgain(resolved.tenant).then(() => learn(resolved));
   const group = ([name, items]) => h('section.stranded-group', { key: name },
     h('header', h('h2', tenantLink(name)), items.some(item => item.state === 'open') && h('.actions',
-      h('button.quiet', { onclick: () => resolveAll(name, 'replay', learn) }, 'Replay all…'),
-      h('button.quiet', { onclick: () => resolveAll(name, 'discard', learn) }, 'Discard all…'))),
-    items.map((item, i) => stranded(item, items.slice(0, i), learn)));
+      h('button.quiet', { onclick: () => resolveAll(name, 'replay', learn, judgeAgain) }, 'Replay all…'),
+      h('button.quiet', { onclick: () => resolveAll(name, 'discard', learn, judgeAgain) }, 'Discard all…'))),
+    items.map((item, i) => stranded(item, items.slice(0, i), learnOne)));
   const groups = ({ items, next }) => [
     items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : h('.panel', empty('No such stranded writes.')),
     pager('#/ledger', { tenant, state }, cursor, next),
@@ -45,39 +60,51 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
   ];
 }
 
+/** Says what a replay of an open item would meet. */
+function prospect({ kind, conflict, conflict_key: key, before_unknown }, earlier) {
+  if (kind === 'creation') return conflict ? 'The name has since been created with another home.' : 'A replay creates the tenant again.';
+  if (conflict === 'earlier' && !key) return 'Its tenant’s creation was stranded too: decide on that first.';
+  const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => op.key === key));
+  return {
+    written: 'Changed since: a replay would overwrite that.',
+    unknown: before_unknown ? 'What it found was lost with a region’s disks.' : 'A record may have been deleted since.',
+    earlier: awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'It builds on a stranded write that has not been replayed.',
+    key: 'A different write has since used its idempotency key.',
+    tenant: 'The tenant that it was written to was not created again.',
+  }[conflict] ?? 'Its records are as it found them.';
+}
+
 function stranded(item, earlier, learn) {
   const open = item.state === 'open';
-  const changed = item.ops.filter(op => op.current !== op.before);
-  const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => changed.some(({ key }) => key === op.key)));
-  const contested = changed.length > 0 || item.before_unknown || item.problem?.code === 'precondition_failed';
-  let advice = 'Its records are as it found them.';
-  if (changed.length) advice = awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'Changed since: a replay would overwrite that.';
-  if (item.before_unknown) advice = 'What it found was lost with a region’s disks.';
+  const contested = item.conflict !== null || item.problem?.code === 'precondition_failed';
+  let advice = prospect(item, earlier);
   if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
 
   const replay = () => resolve(item, 'replay', {}).then(learn, async problem => {
-    // Before anyone is offered to overwrite the records, they are read again. An id serves as a cursor.
+    // Before anyone is offered to overwrite the records, they are read again.
     const again = await list(item.tenant, 'any', item.id, 1).catch(() => null);
-    if (again?.items[0]?.id === item.id) learn(again.items[0]);
+    if (again?.items[0]?.id === item.id) await learn(again.items[0]);
     item.problem = problem;
     redraw();
   });
   return h('article.panel.stranded', { key: item.id },
     h('header',
       h('div',
-        h('.actions', h('h3', `Seq ${count(item.seq)}`), badge(item.state), h('span', { class: open && contested && 'warn', role: 'status' }, advice)),
+        h('.actions', h('h3', item.kind === 'creation' ? `Creation, at home in ${title(item.home)}` : `Seq ${count(item.seq)}`), badge(item.state), h('span', { class: open && contested && 'warn', role: 'status' }, advice)),
         h('p.aside', `Written ${moment(item.written_unix_ms)} under epoch ${item.epoch} · stranded in term ${item.term}`,
           item.idempotency_key && [' · idempotency key ', h('span.name', item.idempotency_key)])),
       open && h('.actions',
         h('button', { onclick: () => discard(item, learn) }, 'Discard…'),
         contested ? h('button', { onclick: () => force(item, learn) }, 'Replay anyway…') : h('button.primary', { onclick: replay }, 'Replay'))),
     trouble(item.problem),
-    comparison(item));
+    item.kind !== 'creation' && comparison(item));
 }
+
+const nameOf = item => `${item.kind === 'creation' ? 'the creation' : `seq ${count(item.seq)}`} of ${item.tenant}`;
 
 function discard(item, learn) {
   confirm(() => ({
-    name: `Discard seq ${count(item.seq)} of ${item.tenant}`,
+    name: `Discard ${nameOf(item)}`,
     verb: 'Discard',
     body: () => h('p', 'Its client was told that this write was saved. It stays in the ledger, but can no longer be replayed.'),
     act: () => resolve(item, 'discard').then(learn),
@@ -86,15 +113,17 @@ function discard(item, learn) {
 
 function force(item, learn) {
   confirm(() => ({
-    name: `Replay seq ${count(item.seq)} of ${item.tenant} anyway`,
-    verb: 'Overwrite',
-    body: () => h('p', `The stranded write replaces whatever its ${item.ops.length > 1 ? 'records hold' : 'record holds'} now, whole. Nothing is merged.`),
+    name: `Replay ${nameOf(item)} anyway`,
+    verb: item.kind === 'creation' ? 'Replay' : 'Overwrite',
+    body: () => h('p', item.kind === 'creation'
+      ? 'This says that the tenant that has the name now is the same one. It is left as it is, and the stranded writes may then be replayed into it.'
+      : `The stranded write replaces whatever its ${item.ops.length > 1 ? 'records hold' : 'record holds'} now, whole. Nothing is merged.`),
     act: () => resolve(item, 'replay', { force: true }).then(learn),
   }));
 }
 
 /** Decides all of a tenant's open writes, in the order they were written. It never forces one. */
-function resolveAll(tenant, how, learn) {
+function resolveAll(tenant, how, learn, judgeAgain) {
   const replays = how === 'replay';
   const run = { done: 0, left: 0, ended: false };
   async function work(open) {
@@ -108,7 +137,7 @@ function resolveAll(tenant, how, learn) {
           run.done++;
           learn(resolved);
         } catch (problem) {
-          if (problem.code !== 'precondition_failed') throw problem;
+          if (!aboutOneWrite.has(problem.code)) throw problem;
           run.left++;
         }
       }
@@ -117,7 +146,7 @@ function resolveAll(tenant, how, learn) {
   }
   const outcome = () => h('.outcome', { role: 'status' },
     h('p', badge(run.problem ? 'failed' : run.ended ? 'done' : 'running'), ` ${plural(run.done, 'write')} ${how}ed.`),
-    run.left > 0 && h('p', `${plural(run.left, 'write')} left open, since the records have changed.`),
+    run.left > 0 && h('p', `${plural(run.left, 'write')} left as they were, since they conflict or have been decided.`),
     !run.ended && h('p.aside', 'It stops if you close this.'),
     trouble(run.problem));
   confirm(open => ({
@@ -130,7 +159,7 @@ function resolveAll(tenant, how, learn) {
     act() {
       work(open).catch(problem => { run.problem = problem; }).then(() => {
         run.ended = true;
-        redraw();
+        return judgeAgain(tenant);
       });
       return outcome;
     },

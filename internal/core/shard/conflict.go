@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	noConflict      = pb.StrandedConflict_STRANDED_CONFLICT_UNSPECIFIED
+	conflictWritten = pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN
+	conflictUnknown = pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN
+	conflictEarlier = pb.StrandedConflict_STRANDED_CONFLICT_EARLIER
+	conflictKey     = pb.StrandedConflict_STRANDED_CONFLICT_KEY
+	conflictTenant  = pb.StrandedConflict_STRANDED_CONFLICT_TENANT
+)
+
+// verdict is what a replay of an open item would meet now.
+type verdict struct {
+	conflict pb.StrandedConflict
+	// record is the key that the conflict is about, if it is about one.
+	record string
+	// made says that a client has made the item again, so a replay would only close it. If the item is a
+	// write, madeBy is the seq of that retry.
+	made   bool
+	madeBy uint64
+}
+
+// present is what a verdict needs beyond the store. The loop has it in memory, and a reader does not.
+type present interface {
+	// findReceipt returns the receipt of a tenant's idempotency key, or nil.
+	findReceipt(tenant, key string) *receipt
+	storedRow(tenant string) *row
+}
+
+// storedRow returns a tenant's row as this batch will store it.
+func (c *change) storedRow(tenant string) *row { return c.tenants.current(tenant) }
+
+// judge decides whether an open item may be replayed without force. Replays and the ledger's listing
+// both ask it, so what an operator is shown is what a replay does.
+func (s *source) judge(item *shardpb.Item, now present) verdict {
+	if v := judgeRetry(item, now); v != (verdict{}) || isCreation(item) {
+		return v
+	}
+	w, watch := item.Write, s.watchOf(item.Write.Tenant)
+	switch conflict := s.judgeTenant(item, watch, now.storedRow(w.Tenant)); {
+	case conflict != noConflict:
+		return verdict{conflict: conflict}
+	case w.Undo == nil:
+		return verdict{conflict: conflictUnknown}
+	default:
+		return s.judgeRecords(item, watch)
+	}
+}
+
+// judgeRetry says whether an item has since been made again, or something else has taken its idempotency
+// key or its tenant's name. Only receipts are asked, and not its namesakes' states, since they expire with the key.
+func judgeRetry(item *shardpb.Item, now present) verdict {
+	w := item.Write
+	if isCreation(item) {
+		return judgeCreation(item, now.storedRow(w.Tenant))
+	}
+	retry := now.findReceipt(w.Tenant, replayKey(item))
+	if retry == nil {
+		return verdict{}
+	}
+	if retry.fingerprint != w.Fingerprint {
+		if retry = now.findReceipt(w.Tenant, spareKey(replayKey(item), w.Fingerprint)); retry == nil {
+			return verdict{conflict: conflictKey}
+		}
+	}
+	return verdict{made: true, madeBy: retry.seq}
+}
+
+// judgeRecords prefers a conflict that replaying earlier items would not end.
+func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdict) {
+	w, j := item.Write, judging{source: s, item: item}
+	j.fork, j.deletesKnown = forkOf(watch, item)
+	read := 0
+	for i, op := range w.Ops {
+		stored := s.get(s.record(w.Tenant, op.Key))
+		switch conflict := j.judgeRecord(i, stored); {
+		case conflict == conflictWritten || conflict == conflictUnknown:
+			return verdict{conflict: conflict, record: op.Key}
+		case conflict == conflictEarlier && v.conflict == noConflict:
+			v = verdict{conflict: conflict, record: op.Key}
+		}
+		// Records that are as the write found them are within this bound, as the write itself was.
+		if read += len(stored); read > limits.OverwrittenBytes && v.conflict != noConflict {
+			break
+		}
+	}
+	return v
+}
+
+// judging is a stranded write, with what is known of its tenant since the write's branch left its order.
+type judging struct {
+	*source
+	item         *shardpb.Item
+	fork         uint64
+	deletesKnown bool
+}
+
+// judgeRecord looks at which write last touched an operation's record. To compare documents is not
+// enough: after a stranded A→B and a later A→C→A, the replay would undo the client's return to A.
+func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
+	w := j.item.Write
+	found, current := parseRecord(w.Undo.Before[op]), parseRecord(stored)
+	foundNone := len(w.Undo.Before[op]) == 0
+	lastSeq := current.seq
+	switch {
+	case stored == nil && !j.deletesKnown:
+		return conflictUnknown
+	case stored == nil:
+		lastSeq = j.lastDelete(w.Tenant, w.Ops[op].Key)
+	case foundNone:
+	case current.place() == found.place() && bytes.Equal(j.unpack(current.packed), j.documentBefore(w, op)):
+		return noConflict
+	case j.remakes(w.Tenant, lastSeq, func(p itemPlace, _ []byte) bool { return p == found.place() }):
+		return noConflict
+	}
+	earlierInBranch := func(p itemPlace, branch []byte) bool {
+		return p.seq < w.Seq && (p.epoch == w.Epoch || bytes.Equal(branch, branchOf(j.item)))
+	}
+	switch {
+	case lastSeq > j.fork && !j.remakes(w.Tenant, lastSeq, earlierInBranch):
+		return conflictWritten
+	case stored == nil && foundNone:
+		return noConflict
+	default:
+		// Nothing but its own branch has written the record, so what it found was left by an earlier stranded write.
+		return conflictEarlier
+	}
+}
+
+func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

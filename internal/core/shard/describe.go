@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// describeItem shows an item without its operations.
+func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.StrandedWrite {
+	w := item.Write
+	described := &pb.StrandedWrite{
+		Id: idSpelling.EncodeToString(name), Kind: kindName(w.Kind), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
+		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
+		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs,
+	}
+	if isCreation(item) {
+		described.Home = homeOf(item)
+	} else {
+		described.BeforeUnknown = w.Undo == nil
+	}
+	if item.State == open {
+		v := s.judge(item, now)
+		described.Conflict, described.ConflictKey = v.conflict, v.record
+	}
+	return described
+}
+
+// describeOps adds a write's documents, beside its records as they were and as they are now.
+//
+// Its own are always shown: they are within the limits of a commit, and the ledger has the only copy.
+// The others need a bound, since a thousand small operations may have had a megabyte put under each
+// key since. The current documents are the first to go, as they can be read from their records.
+func (s *source) describeOps(described *pb.StrandedWrite, w *shardpb.Entry) {
+	room := limits.StrandedContextBytes
+	column := func(document func(op int) []byte) (documents [][]byte, omitted bool) {
+		documents = make([][]byte, len(w.Ops))
+		left := room
+		for i := range w.Ops {
+			documents[i] = document(i)
+			if left -= len(documents[i]); left < 0 {
+				clear(documents)
+				return documents, true
+			}
+		}
+		room = left
+		return documents, false
+	}
+	var before, current [][]byte
+	before, described.BeforeOmitted = column(func(op int) []byte { return s.documentBefore(w, op) })
+	current, described.CurrentOmitted = column(func(op int) []byte {
+		return s.unpack(parseRecord(s.get(s.record(w.Tenant, w.Ops[op].Key))).packed)
+	})
+	for i, op := range w.Ops {
+		described.Ops = append(described.Ops, &pb.StrandedOp{Key: op.Key, Before: before[i], Value: s.unpack(op.Value), Current: current[i]})
+	}
+}
+
+// documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
+func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
+	if op >= len(w.GetUndo().GetBefore()) {
+		return nil
+	}
+	before, refers := reference(w.Undo.Before[op])
+	if refers {
+		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.offset}
+		var earlier shardpb.Item
+		if !s.load(s.item(itemName(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.epoch, Seq: before.seq})), &earlier) {
+			s.check(fmt.Errorf("a stranded write overwrote that of entry %d, which the ledger lacks", before.offset))
+			return nil
+		}
+		before.packed = documentLeft(earlier.Write, w.Ops[op].Key)
+	}
+	return s.unpack(before.packed)
+}

@@ -1,0 +1,218 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A replay must not undo a later write. A later put shows in the record, which names the write that
+// made it, but a delete leaves nothing behind. So a takeover puts a watch on every tenant of the shard,
+// since nobody knows yet which have stranded writes. While a tenant is watched, the shard keeps:
+//
+//   - a tombstone for each delete, even of a record that was absent;
+//   - for each replay or retry, which items of the ledger it remade, since that is the one kind of
+//     later write that the next stranded write to the record expects to find.
+//
+// Both are only ever added by enact and removed by retract, so the regions keep the same ones, and a
+// snapshot carries them. A watch ends once the deposed region has rejoined and the tenant has no open
+// item. Each region ends it in its own time, which changes no verdict, as no item is left to judge.
+
+// mostTombstones bounds what is kept of one tenant after one takeover, at about 4 MB. Past it, a
+// stranded write that needs to know of deletes is in doubt, and must be forced.
+const mostTombstones = 100_000
+
+// watchOf returns a tenant's watch, which is empty if it has none.
+func (s *source) watchOf(tenant string) *shardpb.Watch {
+	w := &shardpb.Watch{}
+	s.load(s.named(tableWatches, tenant), w)
+	return w
+}
+
+func (c *change) editWatch(tenant string, edit func(*shardpb.Watch)) {
+	w := c.watchOf(tenant)
+	edit(w)
+	c.set(c.named(tableWatches, tenant), codec.Encode(w))
+	if w.Open == 0 || !c.state.Watching {
+		c.reviewWatches()
+	}
+}
+
+// reviewWatches has a later tick end the watches that are no longer needed.
+func (c *change) reviewWatches() {
+	c.state.Watching, c.state.ReviewWatchesAt, c.restated = true, new(c.account.Outbox.End), true
+}
+
+// watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
+func (c *change) watchTenants(term uint64) {
+	for _, name := range c.tenants.names() {
+		c.editWatch(name, func(w *shardpb.Watch) {
+			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: c.tenants.current(name).seq})
+		})
+	}
+}
+
+// unwatchTenants is the inverse of watchTenants.
+func (c *change) unwatchTenants(term uint64) {
+	for _, name := range c.tenants.names() {
+		c.editWatch(name, func(w *shardpb.Watch) {
+			w.Periods = slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term == term })
+		})
+	}
+}
+
+// watchItem counts a new item of the ledger. The result does not depend on the order of filing, which
+// is newest first in the deposed region and oldest first in the survivor.
+func (c *change) watchItem(name []byte, item *shardpb.Item) {
+	e := item.Write
+	c.editWatch(e.Tenant, func(w *shardpb.Watch) {
+		w.Open++
+		if isCreation(item) {
+			i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
+			w.Creations = slices.Insert(w.Creations, i, name)
+		} else if f := findFork(w, item); f != nil {
+			f.Term, f.AfterSeq = min(f.Term, e.Term), min(f.AfterSeq, e.Seq-1)
+		} else {
+			w.Forks = append(w.Forks, &shardpb.Fork{Branch: branchOf(item), Term: e.Term, AfterSeq: e.Seq - 1})
+		}
+	})
+}
+
+// watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.
+func (c *change) watchCreated(tenant string, term ownership.Term) {
+	if c.state.Watching && (c.account.CutOpen() || c.watchOf(tenant).Open > 0) {
+		c.editWatch(tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
+	}
+}
+
+// unwatchCreated is the inverse of watchCreated.
+func (c *change) unwatchCreated(tenant string) {
+	c.editWatch(tenant, func(w *shardpb.Watch) { w.Periods = nil })
+}
+
+// keepTombstones records a write's deletes, if its tenant is watched.
+func (c *change) keepTombstones(e *shardpb.Entry) {
+	if keys, period := c.countDeletes(e, 1); period != nil && period.Deletes <= mostTombstones {
+		for _, key := range keys {
+			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
+		}
+	}
+}
+
+// dropTombstones is the inverse of keepTombstones.
+func (c *change) dropTombstones(e *shardpb.Entry) {
+	keys, _ := c.countDeletes(e, -1)
+	for _, key := range keys {
+		c.delete(c.tombstone(e.Tenant, key, e.Seq))
+	}
+}
+
+// countDeletes adds a write's deletes to its tenant's current period, or with a sign of -1 takes them
+// off. It returns nothing if the write deletes nothing or the tenant is not watched.
+func (c *change) countDeletes(e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
+	if !c.state.Watching {
+		return nil, nil
+	}
+	for _, op := range e.Ops {
+		if len(op.Value) == 0 {
+			keys = append(keys, op.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	w := c.watchOf(e.Tenant)
+	if len(w.Periods) == 0 {
+		return nil, nil
+	}
+	period = w.Periods[len(w.Periods)-1]
+	period.Deletes += sign * int64(len(keys))
+	c.set(c.named(tableWatches, e.Tenant), codec.Encode(w))
+	return keys, period
+}
+
+// lastDelete returns the seq of the newest tombstone of a record, or zero.
+func (s *source) lastDelete(tenant, key string) (seq uint64) {
+	s.scan(s.tombstone(tenant, key, ^uint64(0)), s.tombstone(tenant, key, 0), func(key, _ []byte) bool {
+		seq = ^binary.BigEndian.Uint64(key[len(key)-8:])
+		return false
+	})
+	return seq
+}
+
+// remakes reports whether a tenant's write was the replay or the retry of an item that matches.
+func (s *source) remakes(tenant string, seq uint64, matches func(p itemPlace, branch []byte) bool) (found bool) {
+	start := s.remake(tenant, seq, nil)
+	s.scan(start, s.remake(tenant, seq+1, nil), func(key, branch []byte) bool {
+		found = matches(placeOf(key[len(start):]), branch)
+		return !found
+	})
+	return found
+}
+
+func findFork(w *shardpb.Watch, item *shardpb.Item) *shardpb.Fork {
+	branch := branchOf(item)
+	if i := slices.IndexFunc(w.Forks, func(f *shardpb.Fork) bool { return bytes.Equal(f.Branch, branch) }); i >= 0 {
+		return w.Forks[i]
+	}
+	return nil
+}
+
+// forkOf returns the seq after which a tenant's surviving writes are unknown to a stranded
+// write, and whether every delete since then has a tombstone.
+//
+// The watch usually began at that very seq. It began later if the other region took the tenant over,
+// unnoticed, and then lost to a rival takeover: say West takes acme at seq 4, while East writes it up
+// to seq 9 and only then takes over. East kept no tombstones for writes 5 to 9.
+func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete bool) {
+	term := findFork(w, item).GetTerm()
+	first := slices.IndexFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term > term })
+	if first < 0 {
+		return 0, false
+	}
+	began := w.Periods[first]
+	afterSeq = began.AfterSeq
+	for _, f := range w.Forks { // a re-seed that interrupts a rejoin files the rest of a branch as another
+		if f.Term < began.Term && (first == 0 || f.Term >= w.Periods[first-1].Term) {
+			afterSeq = min(afterSeq, f.AfterSeq)
+		}
+	}
+	overflowed := slices.ContainsFunc(w.Periods[first:], func(p *shardpb.WatchPeriod) bool { return p.Deletes > mostTombstones })
+	return afterSeq, afterSeq == began.AfterSeq && !overflowed
+}
+
+// endWatches drops all that is kept for tenants with no open item. It waits until the other region has
+// the entries that closed their items. Otherwise a takeover could strand a discard, the item would be
+// open again, and only the other region would still know what was deleted.
+func (c *change) endWatches() {
+	a, state := c.account, c.state
+	if state.ReviewWatchesAt == nil || *state.ReviewWatchesAt > a.UndoFloor || a.CutOpen() || a.CatchingUp() {
+		return
+	}
+	state.Watching, state.ReviewWatchesAt = false, nil
+	var ended, toClear []string
+	start, end := c.table(tableWatches)
+	c.scan(start, end, func(key, value []byte) bool {
+		var w shardpb.Watch
+		if c.check(w.UnmarshalVTUnsafe(value)); w.Open > 0 {
+			state.Watching = true
+			return true
+		}
+		ended = append(ended, string(c.rest(key)))
+		// Most watches kept nothing, and a deletion of a range slows every later scan until it is compacted.
+		if len(w.Forks) > 0 || slices.ContainsFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > 0 }) {
+			toClear = append(toClear, string(c.rest(key)))
+		}
+		return true
+	})
+	for _, tenant := range ended {
+		c.delete(c.named(tableWatches, tenant))
+	}
+	for _, tenant := range toClear {
+		c.deleteRange(c.ofTenant(tableWatched, tenant))
+	}
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (l *lone) ledger() []*pb.StrandedWrite {
+	response, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	return response.GetListStranded().GetItems()
+}
+
+func (l *lone) discard(item *pb.StrandedWrite) {
+	l.resolve(&pb.ResolveRequest{Id: item.Id, Discard: true})
+}
+
+func (l *lone) resolve(request *pb.ResolveRequest) {
+	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: request}}}).GetError(); e != nil {
+		l.t.Fatal(e)
+	}
+}
+
+// kept counts the keys that watches account for.
+func (l *lone) kept() (n int) {
+	src := l.source(l.group.Store())
+	for _, t := range []table{tableWatches, tableWatched} {
+		start, end := src.table(t)
+		src.scan(start, end, func(_, _ []byte) bool { n++; return true })
+	}
+	return n
+}
+
+func bothSay(t *testing.T, east, west *lone, want ...pb.StrandedConflict) {
+	t.Helper()
+	for _, l := range []*lone{east, west} {
+		var got []pb.StrandedConflict
+		for _, item := range l.ledger() {
+			got = append(got, item.Conflict)
+		}
+		if fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Fatalf("%s lists the conflicts %v, want %v", l.region.Name(), got, want)
+		}
+	}
+}
+
+func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
+	east, west := twins(t)
+	east.put("a", "")
+	east.deliver(west, east.Account().Outbox.End)
+	if east.kept()+west.kept() > 0 {
+		t.Fatal("a delete left something behind, though there has been no takeover")
+	}
+	east.put("a", "1")
+	west.takeOver()
+	west.put("a", "")
+	west.age(0)
+	east.rejoin(west)
+	bothSay(t, east, west, conflictWritten)
+
+	west.discard(west.ledger()[0])
+	west.deliver(east, west.Account().Outbox.End)
+	for _, l := range []*lone{east, west} {
+		l.age(l.Account().Outbox.End)
+		if l.kept() > 0 || l.state.Watching {
+			t.Errorf("%s still keeps %d keys", l.region.Name(), l.kept())
+		}
+	}
+}
+
+func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
+	east, west := twins(t)
+	east.put("a", "1")
+	east.put("b", "1")
+	west.takeOver()
+	west.put("a", "")
+	east.rejoin(west)
+	delivered := west.Account().Outbox.End
+
+	for _, item := range west.ledger() {
+		west.discard(item)
+	}
+	west.put("b", "") // it is undone, and so is its tombstone
+	west.age(delivered)
+	east.takeOverIn(3)
+	west.rejoin(east)
+	bothSay(t, east, west, conflictWritten, noConflict, noConflict)
+}
+
+func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
+	east, west := twins(t)
+	east.put("present", "1")
+	east.deliver(west, east.Account().Outbox.End)
+	east.put("present", "2")
+	east.put("absent", "1")
+	west.takeOver()
+	for i := range mostTombstones/limits.CommitOps + 5 {
+		commit := &pb.CommitRequest{Tenant: "acme"}
+		for j := range limits.CommitOps {
+			commit.Ops = append(commit.Ops, &pb.Op{Key: fmt.Sprint(i, "-", j)})
+		}
+		west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}})
+	}
+	east.rejoin(west)
+	bothSay(t, east, west, noConflict, conflictUnknown)
+	if kept := east.kept(); kept > mostTombstones+2 { // and the watches of acme and of the unborn
+		t.Errorf("%d keys are kept", kept)
+	}
+}
+
+func TestABranchOfTwoEpochsReplaysInOrder(t *testing.T) {
+	east, west := twins(t)
+	east.put("a", "")
+	east.takeOverIn(3) // as if it had been deposed in term 2, so acme gets a new epoch
+	east.put("a", "1")
+	west.takeOverIn(4)
+	east.rejoin(west)
+	items := west.ledger()
+	if items[0].Epoch == items[1].Epoch {
+		t.Fatalf("the writes are of one epoch: %v", items)
+	}
+	west.resolve(&pb.ResolveRequest{Id: items[0].Id})
+	west.resolve(&pb.ResolveRequest{Id: items[1].Id})
+}
+
+// East's second write is of a term that is later than West's first takeover, but knows nothing of that.
+func TestABranchIsJudgedFromItsFirstWrite(t *testing.T) {
+	east, west := twins(t)
+	east.put("b", "1")
+	west.takeOver()
+	west.put("a", "")
+	east.takeOver()
+	east.put("a", "1")
+	west.takeOverIn(3)
+	east.rejoin(west)
+	bothSay(t, east, west, noConflict, conflictWritten)
+}
+
+func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
+	for writes, want := range []pb.StrandedConflict{noConflict, conflictUnknown} {
+		east, west := twins(t)
+		west.takeOver()
+		west.put("a", "1")
+		east.putAll(writes, func(int) (string, string) { return "a", "" })
+		east.takeOver()
+		west.rejoin(east)
+		bothSay(t, east, west, want)
+	}
+}
