@@ -48,11 +48,11 @@ func Check(h *History) *Report {
 		t := c.tenants[name]
 		t.checkWrites()
 		t.checkLedger()
+		t.checkCreation()
 		t.checkFencing()
 		t.checkReads()
 		t.checkLinearizable()
 	}
-	c.checkCreations(names)
 	c.Tenants = len(names)
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
 	return c.Report
@@ -67,7 +67,11 @@ func (c *checker) sortByTenant() {
 	tenantOfItem := map[string]*tenant{}
 	for _, item := range final.ledger {
 		t := c.tenant(item.Tenant)
-		t.ledger = append(t.ledger, item)
+		if item.IsCreation() {
+			t.creations = append(t.creations, item)
+		} else {
+			t.ledger = append(t.ledger, item)
+		}
 		tenantOfItem[item.Id] = t
 	}
 	for _, name := range c.logNames() {
@@ -97,26 +101,4 @@ func (c *checker) tenant(name string) *tenant {
 		c.tenants[name] = &tenant{checker: c, name: name, resolves: map[string][]*Call{}}
 	}
 	return c.tenants[name]
-}
-
-// checkCreations counts the tenants that were created and are gone against what the takeovers admit.
-func (c *checker) checkCreations(names []string) {
-	var gone []any
-	for _, name := range names {
-		t := c.tenants[name]
-		i := slices.IndexFunc(t.calls, func(call *Call) bool { return call.Response.GetCreateTenant() != nil })
-		if t.info != nil || i < 0 {
-			continue
-		}
-		if at := t.calls[i].Start; !t.oldDisksOwnUp(at) && (!c.lossReported || !c.disksLostSince(at)) {
-			gone = append(gone, t.calls[i])
-		}
-	}
-	var undone uint64
-	for _, takeover := range c.final[0].takeovers {
-		undone += takeover.UndoneCreations
-	}
-	if uint64(len(gone)) > undone {
-		c.violate(ruleTenantKept, "more tenants are gone than the takeovers report undone", gone[:undone+1]...)
-	}
 }

@@ -88,7 +88,8 @@ func TestAllowed(t *testing.T) {
 			s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: pb.East}}}, nil))
 			isFencedInCut(s)
 		},
-		"a trimmed log": func(s *story) { s.inBoth(func(e *ending) { e.logs[pb.East] = e.logs[pb.East][1:] }) },
+		"a trimmed log":                      func(s *story) { s.inBoth(func(e *ending) { e.logs[pb.East] = e.logs[pb.East][1:] }) },
+		"a later write of the same document": (*story).goesBack,
 		"a forced replay": func(s *story) {
 			s.resolve(&pb.ResolveRequest{Force: true}, replayed)
 			s.survives(put("a", "3"))
@@ -142,6 +143,14 @@ var violations = []struct {
 		s.survives(put("a", "3"))
 		s.ledgerSays(replayed)
 	}},
+	{ruleResolution, "a replay undoes a later write of the same document", func(s *story) {
+		s.goesBack()
+		s.resolve(&pb.ResolveRequest{}, replayed)
+		s.survives(put("a", "3"))
+		s.ledgerSays(replayed)
+	}},
+	{ruleConflict, "an item hides a later write of the same document", func(s *story) { s.goesBack(); s.conflictIs(0) }},
+	{ruleConflict, "an item is in doubt for no reason", func(s *story) { s.conflictIs(pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN) }},
 	{ruleTenantKept, "a tenant vanishes", func(s *story) {
 		s.call(pb.East, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "gone"}}}, s.Calls[0].Response)
 	}},

@@ -132,10 +132,10 @@ func (c *checker) mergedLog(name logName) []*pb.LogEntry {
 func (c *checker) checkTakeovers() {
 	final := c.final[0]
 	c.Takeovers = len(final.takeovers)
-	var admitted uint64
+	var writes, creations uint64
 	var evidence []any
 	for _, takeover := range final.takeovers {
-		admitted += takeover.StrandedWrites
+		writes, creations = writes+takeover.StrandedWrites, creations+takeover.UndoneCreations
 		c.lossReported = c.lossReported || len(takeover.LossWindows) > 0
 		evidence = append(evidence, takeover)
 	}
@@ -144,7 +144,9 @@ func (c *checker) checkTakeovers() {
 			c.violate(ruleLoss, "a loss window ends before it begins", loss)
 		}
 	}
-	if admitted != uint64(len(final.ledger)) {
-		c.violate(ruleLedger, fmt.Sprintf("the ledger has %d writes, and the takeovers count %d", len(final.ledger), admitted), evidence...)
+	filedWrites := len(slices.DeleteFunc(slices.Clone(final.ledger), (*pb.StrandedWrite).IsCreation))
+	if filedCreations := len(final.ledger) - filedWrites; writes != uint64(filedWrites) || creations != uint64(filedCreations) {
+		c.violate(ruleLedger, fmt.Sprintf("the ledger has %d writes and %d creations, and the takeovers count %d and %d",
+			filedWrites, filedCreations, writes, creations), evidence...)
 	}
 }

@@ -15,6 +15,7 @@ func (t *tenant) checkLedger() {
 		}
 		t.checkDocuments(w)
 		t.checkResolution(w)
+		t.checkConflict(w)
 		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey {
 			t.violate(ruleLedger, "an item has the wrong idempotency key", w.acks[0], w.item)
 		}
@@ -69,19 +70,6 @@ func (t *tenant) checkResolution(w *write) {
 		t.violate(ruleResolution, "an item is replayed, and its write did not survive", w.item)
 	case w.item.State == pb.StrandedState_STRANDED_STATE_REPLAYED && twin != nil:
 		t.checkReplay(w, twin)
-	}
-}
-
-// checkReplay requires a replay that was not forced to have found the records as its write did.
-func (t *tenant) checkReplay(w, replay *write) {
-	if w.intent.forced() || len(w.intent.writes) > 2 {
-		return
-	}
-	for _, op := range w.item.Ops {
-		before, _ := w.line.at(op.Key, w.seq-1)
-		if v, sure := t.trunk.at(op.Key, replay.seq-1); sure && !bytes.Equal(v.value, op.Before) && !bytes.Equal(v.value, before.value) {
-			t.violate(ruleResolution, "a replay without force overwrote a change to "+op.Key, w, replay, v)
-		}
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 // tenant is one tenant's part of a history, and the order of its writes as worked out from that.
 type tenant struct {
 	*checker
-	name     string
-	info     *pb.Tenant // at the end; nil if it does not exist then
-	calls    []*Call    // by start
-	logged   []*pb.LogEntry
-	ledger   []*pb.StrandedWrite
-	resolves map[string][]*Call // by ledger id
+	name      string
+	info      *pb.Tenant // at the end; nil if it does not exist then
+	calls     []*Call    // by start
+	logged    []*pb.LogEntry
+	ledger    []*pb.StrandedWrite // its writes
+	creations []*pb.StrandedWrite // the rest of its items
+	resolves  map[string][]*Call  // by ledger id
 
 	writes  []*write
 	bySeq   map[uint64]*write // those that survived

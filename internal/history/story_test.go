@@ -63,8 +63,8 @@ func newEnding() *ending {
 		},
 		ledger: []*pb.StrandedWrite{{
 			Id: "item", Tenant: "shop", Epoch: 1, Seq: 3, Token: "token-1.3", IdempotencyKey: "k3", Term: 2,
-			State: pb.StrandedState_STRANDED_STATE_OPEN,
-			Ops:   []*pb.StrandedOp{{Key: "a", Before: []byte("1"), Value: []byte("3"), Current: []byte("4")}},
+			State: pb.StrandedState_STRANDED_STATE_OPEN, Conflict: pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN, ConflictKey: "a",
+			Ops: []*pb.StrandedOp{{Key: "a", Before: []byte("1"), Value: []byte("3"), Current: []byte("4")}},
 		}},
 		takeover: &pb.Takeover{Term: 2, From: pb.East, StrandedWrites: 1},
 		tokens:   map[string]*pb.Response{"token-1.3": refused(pb.Code_CODE_STRANDED)},
@@ -91,6 +91,16 @@ func (s *story) survives(op *pb.Op) {
 		}
 		e.ledger[0].Ops[0].Current = e.records["a"].GetValue()
 	})
+}
+
+// goesBack has West's client put a=1 again, which is what the stranded write found.
+func (s *story) goesBack() {
+	s.commit(pb.West, "k5", put("a", "1"), acknowledged(2, 5))
+	s.survives(put("a", "1"))
+}
+
+func (s *story) conflictIs(conflict pb.StrandedConflict) {
+	s.inBoth(func(e *ending) { e.ledger[0].Conflict = conflict })
 }
 
 // vanishes takes a=3 out of the log and the ledger.
@@ -123,7 +133,7 @@ func (s *story) forgetsBefore() {
 }
 
 func (s *story) ledgerSays(state pb.StrandedState) {
-	s.inBoth(func(e *ending) { e.ledger[0].State = state })
+	s.inBoth(func(e *ending) { e.ledger[0].State, e.ledger[0].Conflict = state, 0 })
 }
 
 func (s *story) fault(kind, target string) {

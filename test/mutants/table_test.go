@@ -51,6 +51,21 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
 	},
 	{
+		"judge a replay by its documents alone",
+		[]edit{{"shard/conflict.go", "case current.place() == found.place() && bytes.Equal(", "case bytes.Equal("}},
+		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
+	},
+	{
+		"leave a stranded creation out of the ledger",
+		[]edit{{"shard/ledger.go", "return c.addItem(in, p, e)", ""}},
+		simulator,
+	},
+	{
+		"forget the deletes that follow a takeover",
+		[]edit{{"shard/commit.go", "c.keepTombstones(e)", ""}},
+		simulator,
+	},
+	{
 		"take over from old disks on the witness's word",
 		[]edit{{"mirror/upkeep.go", "ruling && compared &&", "ruling && (compared || true) &&"}},
 		catcher{"internal/core", "TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion"},

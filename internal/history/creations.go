@@ -1,0 +1,51 @@
+package history
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// checkCreation requires a tenant that was created to exist, or its creation to be in the ledger.
+func (t *tenant) checkCreation() {
+	for _, item := range t.creations {
+		t.checkStrandedCreation(item)
+	}
+	i := slices.IndexFunc(t.calls, func(call *Call) bool { return call.Response.GetCreateTenant() != nil })
+	if t.info != nil || len(t.creations) > 0 || i < 0 {
+		return
+	}
+	if at := t.calls[i].Start; !t.oldDisksOwnUp(at) && (!t.lossReported || !t.disksLostSince(at)) {
+		t.violate(ruleTenantKept, "a tenant is gone, and its creation is not in the ledger", t.calls[i])
+	}
+}
+
+func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
+	creates := func(call *Call) bool {
+		return call.Request.GetCreateTenant().GetHome() == item.Home && !call.NotApplied()
+	}
+	decides := func(call *Call) bool {
+		return call.Request.GetResolve().Discard == (item.State == pb.StrandedState_STRANDED_STATE_DISCARDED) && !call.NotApplied()
+	}
+	if !slices.ContainsFunc(t.calls, creates) {
+		t.violate(ruleLedger, "the ledger has a creation that no client sent", item)
+	}
+	switch item.State {
+	case pb.StrandedState_STRANDED_STATE_OPEN:
+		if exists := t.info != nil; exists != (item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_TENANT) {
+			t.violate(ruleConflict, "an open creation must conflict if its tenant exists, and only then", item)
+		}
+	case pb.StrandedState_STRANDED_STATE_REPLAYED, pb.StrandedState_STRANDED_STATE_DISCARDED:
+		if !slices.ContainsFunc(t.resolves[item.Id], decides) {
+			t.violate(ruleResolution, "a creation was resolved though nobody asked for that", item)
+		}
+	}
+	if made := item.State == pb.StrandedState_STRANDED_STATE_REPLAYED || item.State == pb.StrandedState_STRANDED_STATE_SUPERSEDED; made && t.info == nil {
+		t.violate(ruleResolution, "a creation was made again, and its tenant does not exist", item)
+	}
+}
+
+// hasCreation reports whether the ledger has a creation of the tenant in that state.
+func (t *tenant) hasCreation(state pb.StrandedState) bool {
+	return slices.ContainsFunc(t.creations, func(item *pb.StrandedWrite) bool { return item.State == state })
+}
