@@ -23,7 +23,7 @@ func (j *judge) checkConvergence() {
 	}
 	counted := 0
 	for _, takeover := range j.final("east", "takeovers") {
-		counted += takeover.StrandedWrites
+		counted += takeover.StrandedWrites + takeover.UndoneCreations
 	}
 	j.demand("P1 takeovers count what they stranded", counted == len(j.final("east", "ledger")), counted)
 	j.checkFollowers()

@@ -97,7 +97,7 @@ func (j *judge) gather() {
 		}
 	}
 	for _, item := range j.final("east", "ledger") {
-		if t := j.tenants[item.Tenant]; t != nil {
+		if t := j.tenants[item.Tenant]; t != nil && item.Kind != "creation" {
 			t.ledger = append(t.ledger, item)
 		}
 	}
