@@ -1,0 +1,49 @@
+package console
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/test/harness"
+)
+
+func TestTheLedgerShowsACreationAndAnItemThatIsTooLarge(t *testing.T) {
+	s := begin(t, local.Options{})
+	s.put("east-0", "acme", `{"home": "east"}`)
+	s.put("west-0", "acme/records/order-0", "0")
+	s.holds("west-0", "acme/records/order-0", "0")
+
+	s.cluster.Must(s.cluster.Cut())
+	s.put("east-0", "fern", `{"home": "east"}`)
+	s.put("east-0", "fern/records/order-1", "1")
+	var ops []string
+	for i := range limits.StrandedContextBytes/limits.RecordBytes + 1 {
+		ops = append(ops, fmt.Sprintf(`{"put": "order-%d", "value": 1}`, i))
+	}
+	harness.Eventually(s, "a commit", func() error {
+		return s.cluster.Do("east-0", "POST", "/v1/tenants/acme/commits", `{"ops": [`+strings.Join(ops, ",")+`]}`, "Idempotency-Key", "many").OK()
+	})
+	s.cluster.Must(s.cluster.Kill("east"))
+	for i := range ops {
+		s.put("west-0", fmt.Sprint("acme/records/order-", i), `"`+strings.Repeat("x", limits.RecordBytes-2)+`"`)
+	}
+	s.cluster.Must(s.cluster.Heal())
+	s.cluster.Must(s.cluster.Start("east"))
+
+	s.signIn("west-0")
+	s.see(".verdict", "3 stranded writes await a decision")
+	s.click(".verdict", "Open the ledger")
+	s.see(".stranded-group", "acme", "Changed since", "Too large to show")
+	s.search("fern")
+	s.until("only fern is listed", `() => document.querySelectorAll('.stranded').length === 2 ? '' : document.body.innerText`)
+	const creation, write = ".stranded:nth-of-type(1)", ".stranded:nth-of-type(2)"
+	s.see(write, "creation was stranded too")
+	s.see(creation, "Creation, at home in East")
+	s.click(creation, "Replay")
+	s.see(write, "as it found them")
+	s.click(write, "Replay")
+	s.holds("west-0", "fern/records/order-1", "1")
+}
