@@ -62,3 +62,7 @@ In seven of the others the shard had switched just before. The checker needed no
 check on lag stopped the other eight earlier.
 
 The small pieces found one more bug at once, in seed 40: a node that was stopped while it sent a snapshot could not close its store.
+
+Our simulated operator was wrong twice. If the survivor dies within a moment of the region's return, nobody has confirmed that restart, and the failover is refused until
+a `vouch region` (seed 762). The runbook now says so. And that vouch says that the region was not taken over, which is false: for 70 ms the region holds a lease in its
+old term, with the survivor dead. The simulator's watch saw that in 2 of 1,000 runs of region faults, and the history now declares the false word.

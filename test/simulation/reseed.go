@@ -88,7 +88,10 @@ func (f *fault) loseSurvivor() {
 			return nil
 		}
 		call := f.clients.record(f.clients.ask(f.region, failover(survivor, true)))
-		if call.Code() == pb.Code_CODE_CONFLICT { // the survivor was gone before it had confirmed the region's restart
+		if call.Code() == pb.Code_CODE_CONFLICT {
+			// The survivor was gone before it had confirmed the region's restart. To vouch is the only way
+			// on, though it says that the region was not taken over, which is false.
+			f.noteLasting(history.FalseWord, f.region)
 			f.clients.record(f.clients.ask(f.region, vouchFor("region")))
 		}
 		return errors.New(call.String())
