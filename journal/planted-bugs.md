@@ -32,7 +32,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | let a forced replay take another write's key | core: `TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt` | later; no story caught it |
 | P1 | keep the key of an undone write | the simulator, in its first 20 seeds |  |
 | P1 | re-seed without salvage | core: `TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded` |  |
-| P1 | wipe a shard before its snapshot is whole | the simulator, in its first 20 seeds | A real bug, which [a test expected](a-re-seed-keeps-the-old-records.md) |
+| P1 | wipe a shard before its snapshot is whole | the simulator, in the seeds that are kept | A real bug, which [a test expected](a-re-seed-keeps-the-old-records.md) |
 | P1 | switch to a snapshot that lacks the salvage | shard: `TestASnapshotThatLacksTheSalvageReplacesNothing` |  |
 | P2 | skip the lease check before the commit | core: `TestARegionWithoutALeaseAppliesNothing` | new |
 | P2 | skip the lease check after the commit | core: `TestAWriteThatOutlastsTheLeaseIsNotAcknowledged` | new |

@@ -144,7 +144,7 @@ var mutants = []mutant{
 			c.deleteRange(c.span())
 			c.tenants.reload(&c.source, c.shard.ID, c.here)
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
-		simulator,
+		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
 	},
 	{
 		"switch to a snapshot that lacks the salvage",
