@@ -172,6 +172,14 @@ func TestInACutSecretsAreHonouredThroughTheLossOfAnyNode(t *testing.T) {
 func TestOfTwoRotationsInACutOnlyTheLaterStands(t *testing.T) {
 	c := withCredentials(t, 3)
 	all := slices.Concat(c.nodes[east], c.nodes[west])
+	// Simulated calendars are days apart. East's is set a minute ahead, which West's last rotation must overcome.
+	now := all[0].machine.Wall()
+	for _, n := range all {
+		n.machine.WallError = now.Sub(n.machine.Wall())
+	}
+	for _, n := range c.nodes[east] {
+		n.machine.WallError += time.Minute
+	}
 	c.cut()
 	c.must(west, putCredential("stolen", "earlier"))
 	c.must(east, putCredential("stolen", "later"))
