@@ -21,7 +21,7 @@ type Machine interface {
 	Now() Instant
 	// Wall reads the calendar, for people. It must decide nothing. Safe from any goroutine.
 	Wall() time.Time
-	// Random returns 64 random bits. On a real machine no outsider can predict them.
+	// Random returns 64 random bits. On a real machine they are good enough for a secret. On a real machine no outsider can predict them.
 	Random() uint64
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger

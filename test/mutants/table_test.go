@@ -295,6 +295,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
 	},
 	{
+		"give a stranded write a token of no key",
+		[]edit{{"shard/entry.go", "uint64(p.Term), p.Key[:]", "uint64(p.Term), nil"}},
+		simulator,
+	},
+	{
+		"call a token invalid whose key was lost",
+		[]edit{{"ownership/token.go", "if l.hadIncarnation(claimed.Incarnation) {", "if true {"}},
+		catcher{"internal/core", "TestATokenWhoseKeyWasLostIsLostAndNotInvalid"},
+	},
+	{
 		"trust credentials again without asking the other region",
 		[]edit{{"directory/trust.go", "case now < g.until:", "case true:"}},
 		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},

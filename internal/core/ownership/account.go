@@ -22,7 +22,7 @@ func (a *Account) Log(origin pb.Region) *Log {
 // Position returns the full name of an entry that the shard has.
 func (a *Account) Position(origin pb.Region, offset uint64) Position {
 	span := a.Log(origin).SpanAt(offset)
-	return Position{Origin: origin, Incarnation: span.Incarnation, Offset: offset, Term: Term(span.Term)}
+	return Position{Origin: origin, Incarnation: span.Incarnation, Offset: offset, Term: Term(span.Term), Key: KeyOf(span.TokenKey)}
 }
 
 // Readable reports whether the shard may show its records, and exchange entries with its twin.

@@ -22,7 +22,7 @@ func TestALaggingCopyNeverMisjudgesAToken(t *testing.T) {
 			for i, incarnation := range issued {
 				survives := i < len(is) && is[i] == incarnation
 				var allowed bool
-				fate := lagging.Fate(Position{pb.East, incarnation, uint64(i + 1), FirstTerm})
+				fate := lagging.Fate(Position{pb.East, incarnation, uint64(i + 1), FirstTerm, TokenKey{}})
 				switch fate {
 				case Served:
 					allowed = survives && i < applied
@@ -41,7 +41,7 @@ func TestALaggingCopyNeverMisjudgesAToken(t *testing.T) {
 
 func TestATokenPastTheCutIsStrandedFromTheTakeoverOn(t *testing.T) {
 	ruler := sound(pb.West, nil, entries{1, 1})
-	kept, past := Position{pb.East, 1, 2, FirstTerm}, Position{pb.East, 1, 3, FirstTerm}
+	kept, past := Position{pb.East, 1, 2, FirstTerm, TokenKey{}}, Position{pb.East, 1, 3, FirstTerm, TokenKey{}}
 	if ruler.Fate(past) != NotYet {
 		t.Error("a token that is on its way is refused")
 	}

@@ -156,10 +156,12 @@ func (x *Log) GetStrandings() []*Stranding {
 
 // Span is a run of entries written under one incarnation and one term.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	First       uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Signs the tokens of its entries. No client ever sees it.
+	TokenKey      []byte `protobuf:"bytes,4,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Span) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Span) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
+	}
+	return nil
 }
 
 // Stranding is a run of entries, of one incarnation, that a takeover cut off.
@@ -490,11 +499,12 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x05spans\x18\x03 \x03(\v2\x18.homeport.ownership.SpanR\x05spans\x12=\n" +
 	"\n" +
 	"strandings\x18\x04 \x03(\v2\x1d.homeport.ownership.StrandingR\n" +
-	"strandings\"R\n" +
+	"strandings\"o\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd0\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\"\xd0\x01\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +

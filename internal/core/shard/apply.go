@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -92,6 +93,9 @@ func (c *change) command(data []byte) {
 	}
 	c.unixMs = command.UnixMs
 	_, c.awaited = c.shard.pending[command.Id]
+	if len(c.state.TokenKey) == 0 {
+		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
+	}
 	if d := command.Delivery; d != nil {
 		c.deliver(d.Term, d.Offset)
 	}

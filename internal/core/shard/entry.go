@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -16,7 +17,7 @@ func (c *change) append(e *shardpb.Entry) (offset uint64) {
 		c.noteReseedLoss(e.Loss)
 	}
 	if c.spanEnded() {
-		e.Incarnation, e.Term = c.account.Incarnation, c.account.Term
+		e.Incarnation, e.Term, e.TokenKey = c.account.Incarnation, c.account.Term, c.state.TokenKey
 	}
 	raw := codec.Encode(e)
 	offset = c.extend(c.here, e, raw)
@@ -25,6 +26,16 @@ func (c *change) append(e *shardpb.Entry) (offset uint64) {
 		c.appended = append(c.appended, raw)
 	}
 	return offset
+}
+
+// stamp gives an entry that leaves its log all that the log's spans said of it.
+func stamp(e *shardpb.Entry, p ownership.Position) {
+	e.Incarnation, e.Term, e.TokenKey = p.Incarnation, uint64(p.Term), p.Key[:]
+}
+
+// stamped returns the position of an entry that was given its stamp.
+func stamped(origin pb.Region, offset uint64, e *shardpb.Entry) ownership.Position {
+	return ownership.Position{Origin: origin, Incarnation: e.Incarnation, Offset: offset, Term: ownership.Term(e.Term), Key: ownership.KeyOf(e.TokenKey)}
 }
 
 // spanEnded reports whether the outbox's next entry begins a span.
@@ -38,7 +49,7 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 	log := c.account.Log(origin)
 	log.End++
 	if e.Incarnation != 0 {
-		log.Spans = append(log.Spans, &ownership.Span{First: log.End, Incarnation: e.Incarnation, Term: e.Term})
+		log.Spans = append(log.Spans, &ownership.Span{First: log.End, Incarnation: e.Incarnation, Term: e.Term, TokenKey: bytes.Clone(e.TokenKey)})
 		c.restated = true
 	}
 	if origin == c.here {

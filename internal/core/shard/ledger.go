@@ -65,7 +65,7 @@ func TenantOfStranded(id string) (string, bool) {
 }
 
 func itemPosition(item *shardpb.Item) ownership.Position {
-	return ownership.Position{Origin: item.Origin, Incarnation: item.Write.Incarnation, Offset: item.Offset, Term: ownership.Term(item.Write.Term)}
+	return stamped(item.Origin, item.Offset, item.Write)
 }
 
 // file counts a stranded entry and, if it is a write or a creation, puts it in the ledger and returns its item.
@@ -92,7 +92,8 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 }
 
 func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
-	e.Incarnation, e.Term, e.Resolutions, e.Dictionaries = p.Incarnation, uint64(p.Term), nil, nil
+	stamp(e, p)
+	e.Resolutions, e.Dictionaries = nil, nil
 	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
 	c.set(c.item(name), codec.Encode(item))
 	c.state.StrandedOpen++

@@ -76,13 +76,13 @@ func (r *reading) doubt() {
 }
 
 func (r *reading) await(tenant, token string) *pb.Error {
-	p, ok := ownership.ParseToken(tenant, token)
-	if !ok {
+	p, authenticity := r.view.authenticate(tenant, token)
+	if authenticity == ownership.Forged {
 		return pb.Errorf(pb.Code_CODE_INVALID, "the token is damaged, or is not of tenant %q; send it exactly as it was given", tenant)
 	}
 	switch r.view.Fate(p) {
 	case ownership.NotYet:
-		r.answer = Early
+		r.answer = r.weighAwaited(p.Origin, authenticity)
 		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the token's write has not reached this copy in %s; try again, read in %s, or read without the token",
 			r.view.Region.Name(), p.Origin.Name())
 	case ownership.Stranded:
@@ -91,6 +91,31 @@ func (r *reading) await(tenant, token string) *pb.Error {
 		return LostToken()
 	default:
 		return nil
+	}
+}
+
+// authenticate counts a damaged token as forged.
+func (v *view) authenticate(tenant, token string) (ownership.Position, ownership.Authenticity) {
+	p, ok := ownership.ParseToken(tenant, token)
+	if !ok {
+		return p, ownership.Forged
+	}
+	return p, v.Log(p.Origin).Authenticate(tenant, token, p)
+}
+
+// weighAwaited decides whether a read may wait for a token's write. Anyone can make up a token of an
+// unknown key, so that may wait only while the log is empty and its first key is on the way. It is
+// never called invalid, since a client may hold it from before a region lost its disks.
+func (r *reading) weighAwaited(origin pb.Region, authenticity ownership.Authenticity) Answer {
+	switch {
+	case authenticity == ownership.Genuine || len(r.view.Log(origin).Spans) == 0:
+		return Early
+	case !r.view.leading:
+		return Doubtful
+	case origin == r.view.Region:
+		return Keyless
+	default:
+		return Final
 	}
 }
 

@@ -46,16 +46,10 @@ func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Bat
 	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
 }
 
-// A mark is a token whose tenant is the log.
-func parseMark(q *pb.ReadLogRequest) (ownership.Position, bool) {
-	p, ok := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark)
-	return p, ok && p.Origin == q.Origin
-}
-
 func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
 	switch {
 	case q.Mark != "":
-		p, _ := parseMark(q)
+		p, _ := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark) // a token whose tenant is the log
 		return p.Offset
 	case q.After != nil:
 		return *q.After
@@ -69,8 +63,8 @@ func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
 func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 	log, fate := r.view.Log(q.Origin), ownership.Served
 	if q.Mark != "" {
-		p, ok := parseMark(q)
-		if !ok {
+		p, authenticity := r.view.authenticate(pb.LogName(q.Origin, q.Shard), q.Mark)
+		if authenticity == ownership.Forged || p.Origin != q.Origin {
 			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
 		}
 		if !log.Has(p.Incarnation, p.Offset) {

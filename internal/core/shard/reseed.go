@@ -41,7 +41,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
 				e.Undo = undos.undoOf(p.Offset, e, p.Offset)
 			}
-			e.Incarnation, e.Term = p.Incarnation, uint64(p.Term)
+			stamp(e, p)
 			r.loosen(e)
 			if salvage.Entries = append(salvage.Entries, e); salvage.SizeVT() > pieceBytes {
 				return
@@ -59,7 +59,7 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 	var filed filing
 	log, follows, news := a.Log(s.Origin), s.Follows, false
 	for i, e := range s.Entries {
-		p := ownership.Position{Origin: s.Origin, Incarnation: e.Incarnation, Offset: s.First + uint64(i), Term: ownership.Term(e.Term)}
+		p := stamped(s.Origin, s.First+uint64(i), e)
 		if log.StrandingOf(p.Incarnation, p.Offset) == nil && !log.Has(p.Incarnation, p.Offset) {
 			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
 				c.keepSalvaged(e.CloneVT())
@@ -86,7 +86,7 @@ func (c *change) keepSalvaged(e *shardpb.Entry) {
 		e.Term = head.Term // it is of a rejoin that came too late, and must not close the cut
 	}
 	if e.Incarnation == head.Incarnation && e.Term == head.Term {
-		e.Incarnation, e.Term = 0, 0 // it begins no span
+		e.Incarnation, e.Term, e.TokenKey = 0, 0, nil // it begins no span
 	}
 	c.extend(c.here.Other(), e, codec.Encode(e))
 }

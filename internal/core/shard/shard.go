@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -132,6 +133,9 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 	}
 	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
 	c.Delivery, s.delivery = s.delivery, nil
+	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
+		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
+	}
 	if err := s.group.Propose(codec.Encode(c)); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return

@@ -10,9 +10,10 @@
 package process
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"time"
@@ -77,8 +78,13 @@ func (p *Process) Self() machine.Sender { return p.self }
 
 func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
-func (p *Process) Random() uint64       { return rand.Uint64() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
+
+func (p *Process) Random() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // It never fails.
+	return binary.LittleEndian.Uint64(b[:])
+}
 
 func (p *Process) Fail(err error) {
 	p.Log().Error("stopping at once", "error", err)

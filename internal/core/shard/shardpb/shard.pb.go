@@ -118,6 +118,8 @@ type Command struct {
 	//	*Command_Losses
 	//	*Command_ClearLosses
 	Body isCommand_Body `protobuf_oneof:"body"`
+	// Random. It becomes the shard's, if that has none yet.
+	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a commit's operations, before they were packed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Rides with any command.
@@ -317,6 +319,13 @@ func (x *Command) GetClearLosses() *ClearLosses {
 		if x, ok := x.Body.(*Command_ClearLosses); ok {
 			return x.ClearLosses
 		}
+	}
+	return nil
+}
+
+func (x *Command) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
 	}
 	return nil
 }
@@ -1364,6 +1373,7 @@ type Entry struct {
 	// Set where an entry begins a span.
 	Incarnation uint64 `protobuf:"fixed64,11,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term        uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
+	TokenKey    []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a takeover or rejoin.
 	Reason        string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	Cut           uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
@@ -1505,6 +1515,13 @@ func (x *Entry) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Entry) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
+	}
+	return nil
 }
 
 func (x *Entry) GetReason() string {
@@ -2106,6 +2123,8 @@ type State struct {
 	Takeovers       []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// The latest orders that were carried out.
 	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	// For the spans of its outbox. It is drawn with the shard's first command, and lasts as long as its disks.
+	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Why it is halted.
 	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The latest possible losses of both regions, oldest first.
@@ -2217,6 +2236,13 @@ func (x *State) GetTakeovers() []*TakeoverRecord {
 func (x *State) GetOrders() []*OrderRecord {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *State) GetTokenKey() []byte {
+	if x != nil {
+		return x.TokenKey
 	}
 	return nil
 }
@@ -2719,7 +2745,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xaa\a\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc7\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2741,7 +2767,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x12/\n" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
-	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12 \n" +
+	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x1b\n" +
+	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
 	"\x04body\"6\n" +
@@ -2812,7 +2839,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xe6\x04\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\x83\x05\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -2829,7 +2856,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vresolutions\x18\n" +
 	" \x03(\v2\x1a.homeport.shard.ResolutionR\vresolutions\x12 \n" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04term\x18\f \x01(\x04R\x04term\x12\x16\n" +
+	"\x04term\x18\f \x01(\x04R\x04term\x12\x1b\n" +
+	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\x04R\x03cut\x12+\n" +
 	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\"u\n" +
@@ -2877,7 +2905,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xc1\b\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\b\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2885,7 +2913,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bwatching\x18I \x01(\bR\bwatching\x12/\n" +
 	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
-	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x14\n" +
+	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x1b\n" +
+	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
 	"\x06losses\x18< \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x129\n" +
