@@ -92,7 +92,7 @@ func (g *Group) conclude(p picture, others []string) {
 	for _, node := range others {
 		r := g.answer(node)
 		term = max(term, r.Term)
-		if last := lastOf(r); floor.before(last) && holdsMark(r, p.mark) && !awaitsPromotion(node, r) {
+		if last := lastOf(r); floor.before(last) && holdsMark(r, p.mark) {
 			floor = last
 		}
 		if r.Sound {
@@ -133,14 +133,6 @@ func (g *Group) mayHaveLost(voters []string) bool {
 		}
 	}
 	return unproved > 1
-}
-
-// awaitsPromotion reports whether a node does not know that it is a voter, and so will not campaign. If its
-// log set the floor, nobody could be elected. Nor need it: with or without the promotion, whatever it
-// has that was committed is on two of the three voters before it.
-func awaitsPromotion(node string, r *replicapb.Report) bool {
-	voters := r.Roster.GetVoters()
-	return len(r.Pending) <= 1 && len(voters) >= 3 && !slices.Contains(voters, node)
 }
 
 // found creates the group, if every node of its placement has an empty copy and the same placement,

@@ -115,6 +115,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			g.erase("its leader has another history")
 			return false
 		}
+		g.withholdUncommitted(m)
 		if len(m.Entries) > 0 && (g.host.syncer.full() || g.log.backlogOver(g.applied.Index, backlogBytes)) {
 			return false
 		}

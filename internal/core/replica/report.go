@@ -16,7 +16,8 @@ func (g *Group) report() *replicapb.Report {
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
-		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing, Elected: g.lead != nil,
+		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing,
+		Elected: g.lead != nil, RosterAnnounced: g.rosterAnnounced(),
 	}
 }
 
@@ -96,6 +97,7 @@ func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
 		g.forgetLeader()
 	}
 	if !g.erasing {
+		g.learnRoster(r)
 		g.compare()
 	}
 }
@@ -109,6 +111,8 @@ func (g *Group) hearLeader(r *replicapb.Report) {
 		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) {
 			g.erase("its leader has another history")
 		}
+	case !r.RosterAnnounced:
+		// The others may still need this replica, should the leader die now.
 	case g.unplaced():
 		g.erase("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():

@@ -49,7 +49,7 @@ func rosterIn(e *raftpb.Entry) *replicapb.Roster {
 	if proto.Unmarshal(e.GetData(), change) != nil || r.UnmarshalVT(change.Context) != nil || len(r.Voters) == 0 {
 		return nil
 	}
-	r.Index = e.GetIndex()
+	r.Index, r.Term = e.GetIndex(), e.GetTerm()
 	return r
 }
 

@@ -7,14 +7,13 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// dropRaftTo loses Raft's messages and the reports that are sent to a node, but not the pulses, until
-// the returned function is called.
-func (c *cluster) dropRaftTo(n *node) (mend func()) {
-	usual, drop := c.Blocked, false
-	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, _ []byte) {
-		drop = to.Address == n.name && topic == machine.TopicRaft
+// drop loses the messages that match, until the returned function is called.
+func (c *cluster) drop(matches func(to string, topic machine.Topic, body []byte) bool) (mend func()) {
+	usual, matched := c.Blocked, false
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		matched = matches(to.Address, topic, body)
 	}
-	c.Blocked = func(from, to machine.Peer) bool { return drop || usual(from, to) }
+	c.Blocked = func(from, to machine.Peer) bool { return matched || usual(from, to) }
 	return func() { c.Sent, c.Blocked = nil, usual }
 }
 
@@ -23,7 +22,7 @@ func TestAReplicaThatBelievesInAnOldLeaderCanBeAddedAgain(t *testing.T) {
 	c := running(t, 4, 1)
 	c.settle()
 	stale := c.node("c").lists[0]
-	mend := c.dropRaftTo(stale.node)
+	mend := c.drop(func(to string, topic machine.Topic, _ []byte) bool { return to == "c" && topic == machine.TopicRaft })
 	for _, name := range []string{"a", "b", "d"} {
 		c.node(name).host.Place(0, []string{"b", "a", "d"})
 	}

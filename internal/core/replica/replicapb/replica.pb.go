@@ -78,6 +78,7 @@ type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry that made it.
 	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Voters        []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners      []string `protobuf:"bytes,3,rep,name=learners,proto3" json:"learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -117,6 +118,13 @@ func (*Roster) Descriptor() ([]byte, []int) {
 func (x *Roster) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Roster) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -388,9 +396,11 @@ type Report struct {
 	// Its disk was proved to hold all that it had ever acknowledged. See watermark.go.
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
-	Elected       bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
+	// It leads, and most voters know that its roster is committed.
+	RosterAnnounced bool `protobuf:"varint,17,opt,name=roster_announced,json=rosterAnnounced,proto3" json:"roster_announced,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -538,6 +548,13 @@ func (x *Report) GetIntact() bool {
 func (x *Report) GetElected() bool {
 	if x != nil {
 		return x.Elected
+	}
+	return false
+}
+
+func (x *Report) GetRosterAnnounced() bool {
+	if x != nil {
+		return x.RosterAnnounced
 	}
 	return false
 }
@@ -1008,9 +1025,10 @@ var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescript
 
 const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/replica/replicapb/replica.proto\x12\x10homeport.replica\"R\n" +
+	"-internal/core/replica/replicapb/replica.proto\x12\x10homeport.replica\"f\n" +
 	"\x06Roster\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x03 \x03(\tR\blearners\"\xa2\x01\n" +
 	"\aApplied\x12\x14\n" +
@@ -1031,7 +1049,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\x80\x04\n" +
+	"heirNonces\"\xab\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -1051,7 +1069,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12\x18\n" +
-	"\aelected\x18\x10 \x01(\bR\aelected\"\xe4\x01\n" +
+	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
+	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xe4\x01\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +

@@ -26,6 +26,7 @@ func (m *Roster) CloneVT() *Roster {
 	}
 	r := new(Roster)
 	r.Index = m.Index
+	r.Term = m.Term
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -139,6 +140,7 @@ func (m *Report) CloneVT() *Report {
 	r.Leading = m.Leading
 	r.Intact = m.Intact
 	r.Elected = m.Elected
+	r.RosterAnnounced = m.RosterAnnounced
 	if rhs := m.Pending; rhs != nil {
 		tmpContainer := make([]*Roster, len(rhs))
 		for k, v := range rhs {
@@ -358,6 +360,11 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Learners) > 0 {
 		for iNdEx := len(m.Learners) - 1; iNdEx >= 0; iNdEx-- {
@@ -617,6 +624,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.RosterAnnounced {
+		i--
+		if m.RosterAnnounced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Elected {
 		i--
@@ -1213,6 +1232,9 @@ func (m *Roster) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1354,6 +1376,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingLineage)*4)) + len(m.PendingLineage)*4
 	}
 	if m.Elected {
+		n += 3
+	}
+	if m.RosterAnnounced {
 		n += 3
 	}
 	if m.Intact {
@@ -1649,6 +1674,25 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Learners = append(m.Learners, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2651,6 +2695,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Elected = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RosterAnnounced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RosterAnnounced = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
