@@ -93,6 +93,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	link.CallRoll = host.CallRoll
 	r.Start(host, failover.New(m, d, l, r))
 	core := &Core{host: host, directory: d, lease: l, router: r}
 	d.SetLoad(core.load)

@@ -163,3 +163,21 @@ func TestShardsWithoutALeaderAreLagging(t *testing.T) {
 		})
 	}
 }
+
+// The leader invites a successor, and hears nothing more from its region. It still believes that it
+// leads, and is the only one that West hears.
+func TestALeaderThatIsCutOffAsItHandsOverBringsNoNews(t *testing.T) {
+	c := newSteadyCluster(t)
+	old, others := c.leaderOf(east, "east")
+	term := func(n *node) uint64 { return n.core.Vitals().Copies[0].Status.RaftTerm }
+	old.machine.Slowness = time.Minute // a disk that hangs makes it hand over
+	c.must(east, put("east", "a", "1", ""))
+	c.RunUntil(time.Minute, func() bool { return max(term(others[0]), term(others[1])) > term(old) })
+
+	old.machine.Handle(machine.TopicRaft, func(machine.Sender, []byte) {}) // the request for its vote is on its way
+	c.Blocked = func(from, to machine.Peer) bool {
+		return from.Site == machine.East && from != old.peer && (to == old.peer || to.Site == machine.West)
+	}
+	equal(c, "the new leader's write", c.doAt(others[0], put("east", "a", "2", "")).GetCommit().GetSeq(), 2)
+	c.behindSince(west, c.Now(), 2*time.Second)
+}

@@ -59,6 +59,7 @@ const (
 	TopicSeed       Topic = 12 // a shard's snapshot on the link
 	TopicFarView    Topic = 13 // an operator's questions to the other region
 	TopicMarks      Topic = 14 // what a shard's copies know of its lag
+	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.

@@ -29,7 +29,8 @@ var rows = [][]string{
 	{"core/shard"},
 	{"core/lease"},
 	{"core/directory"},
-	{"core/replica", "core/packing", "core/call", "core/admission"},
+	{"core/replica"},
+	{"core/packing", "core/call", "core/admission"},
 	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"proto"},
 }

@@ -274,7 +274,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a replaced leader's heartbeat for news",
-		[]edit{{"mirror/stream.go", "if !b.MayBeReplaced {", "if true {"}},
+		[]edit{{"replica/rollcall.go", "instants[(len(instants)-1)/2]", "instants[len(instants)-1]"}},
 		catcher{"internal/core", "TestALeaderThatWakesFromAPauseBringsNoNews"},
 	},
 
@@ -288,6 +288,11 @@ var mutants = []mutant{
 		"compare logs with a mere majority",
 		[]edit{{"replica/compare.go", "enough = false", ""}},
 		catcher{"internal/core/replica", "TestAnOldDiskWaitsForTheOnlyOtherHolder"},
+	},
+	{
+		"give a learner entries that are not committed",
+		[]edit{{"replica/group.go", "g.withholdUncommitted(m)", ""}},
+		catcher{"internal/core/replica", "TestASmallGroupSurvivesAPowerLossWhileItGrows"},
 	},
 	{
 		"serve after a restart, unconfirmed",

@@ -15,10 +15,8 @@ const (
 	// marksPeriod is how often a node asks for the marks of those that share its shards, and so how
 	// much a shard's lag jumps by when its leader dies.
 	marksPeriod = 500 * time.Millisecond
-	// A leader has a quorum confirm it every confirmPeriod. Those who did will elect no other for
-	// confirmLasts, which is less than the silence after which they give a leader up.
-	confirmPeriod = 350 * time.Millisecond
-	confirmLasts  = 650 * time.Millisecond
+	// rollCallLead is how long before each heartbeat a leader calls the roll, so that the heartbeat's mark is fresh.
+	rollCallLead = 5 * time.Millisecond
 )
 
 // marks is what one copy of a shard knows of lag, in both directions. Marks are made by leaders, and
@@ -36,29 +34,13 @@ func (k *marks) lag(now machine.Instant) time.Duration {
 }
 
 // markOutbox makes a mark like those that the twin makes of this stream's heartbeats.
-func (s *stream) markOutbox() {
-	if outbox := s.shard.Account().Outbox; s.flowing() && !s.mayBeReplaced() {
-		s.marks.delivered.add(markOf(outbox, s.m.Now()), &ownership.Log{Spans: outbox.Spans, End: s.delivered})
-	}
-}
-
-// mayBeReplaced reports whether another leader may have added to the log. One that wakes from a pause
+//
+// A mark is dated when its maker last knew that it led, and not now. A leader that has been replaced
 // believes for a moment that it leads, and would pass the log's old end off as news.
-func (s *stream) mayBeReplaced() bool { return s.m.Now() >= s.unrivalledUntil }
-
-func (mr *Mirror) confirmLeads() {
-	for _, s := range mr.streams {
-		s.confirmLead()
+func (s *stream) markOutbox() {
+	if outbox := s.shard.Account().Outbox; s.flowing() {
+		s.marks.delivered.add(markOf(outbox, s.shard.LedAt()), &ownership.Log{Spans: outbox.Spans, End: s.delivered})
 	}
-}
-
-func (s *stream) confirmLead() {
-	asked := s.m.Now()
-	s.shard.Barrier(func(err error) {
-		if err == nil {
-			s.unrivalledUntil = asked.Add(confirmLasts)
-		}
-	})
 }
 
 func (mr *Mirror) askMarks() {

@@ -58,6 +58,8 @@ type Mirror struct {
 	ServeFar func(w FarWrite, answer func(*pb.Response))
 	// Met tells that a shard has just become Linked.
 	Met func(shard uint32)
+	// CallRoll has the shards that this node leads find out whether they still do.
+	CallRoll func()
 
 	copies  map[uint32]*marks // of the shards on this node
 	streams []*stream         // by shard number
@@ -80,10 +82,12 @@ func New(m machine.Machine, geography directory.Geography, holder lease.Holder, 
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
-	machine.Every(m, pulsePeriod, mr.pulse)
+	machine.Every(m, pulsePeriod, func() {
+		mr.CallRoll()
+		m.After(rollCallLead, mr.pulse)
+	})
 	machine.Every(m, probePeriod, mr.probe)
 	machine.Every(m, marksPeriod, mr.askMarks)
-	machine.Every(m, confirmPeriod, mr.confirmLeads)
 	return mr
 }
 

@@ -20,8 +20,6 @@ type stream struct {
 	began    machine.Instant
 	ended    bool
 	marks    *marks
-	// unrivalledUntil is the soonest that another copy could have been elected.
-	unrivalledUntil machine.Instant
 	// The shard as it was when last looked at, to notice a change.
 	posture posture
 
@@ -64,7 +62,6 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	}
 	s.ticked, s.drain = now, drainOf(sh.State().Drain)
 	s.resetSender()
-	s.m.Soon(s.confirmLead)
 	return s
 }
 
@@ -139,7 +136,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.Account()
 	b := &mirrorpb.Beat{
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
-		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, MayBeReplaced: s.mayBeReplaced(),
+		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
@@ -152,12 +149,11 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
 		s.twinEnd = b.OutboxEnd
-		end := mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours}
-		if !b.MayBeReplaced {
-			s.marks.receive(end)
+		if b.LedAt != 0 {
+			s.marks.receive(sent.decode(&mirrorpb.Mark{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt}))
 		}
 		s.hearGap(b.Gap)
-		s.watch(end)
+		s.watch(mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
 		s.accept(b)
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -59,8 +61,9 @@ type Host struct {
 	awake   []*Group // for the next tick
 	turnDue bool
 
-	peers    map[uint64]*peer // by Raft ID
-	peerList []*peer
+	peers     map[uint64]*peer // by Raft ID
+	peerList  []*peer
+	rollCalls *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
 
 	now          ticks
 	vouchedUntil ticks
@@ -104,6 +107,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
+	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.probeDisk()
 	m.After(tick, h.tick)
 	return h, nil

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 const heartbeatEvery = 2 // ticks, while some follower lacks something
@@ -38,6 +39,8 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
+	// followedAt is when the latest roll call that it answered was made.
+	followedAt machine.Instant
 	rivalry
 }
 

@@ -109,6 +109,9 @@ func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 // DiskFull reports whether this node's disk has no room to spare.
 func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
 
+// LedAt returns the latest instant at which this replica is known to have led, or zero.
+func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
+
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
 

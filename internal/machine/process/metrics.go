@@ -23,6 +23,7 @@ var topicNames = [...]string{
 	machine.TopicSeed:       "seed",
 	machine.TopicFarView:    "far_view",
 	machine.TopicMarks:      "marks",
+	machine.TopicRollCall:   "roll_call",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -250,9 +250,9 @@ type Beat struct {
 	Gap     *Gap   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
 	// Batches have arrived and wait for their turn, so there is no need to send them again.
 	Holding bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
-	// The outbox's last entry and the envelope's clock make a mark, unless the sender may have been replaced as leader.
+	// The outbox's last entry and the instant at which the sender last knew that it led make a mark. Zero is no mark.
 	OutboxIncarnation uint64 `protobuf:"fixed64,11,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
-	MayBeReplaced     bool   `protobuf:"varint,12,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
+	LedAt             int64  `protobuf:"varint,12,opt,name=led_at,json=ledAt,proto3" json:"led_at,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -364,11 +364,11 @@ func (x *Beat) GetOutboxIncarnation() uint64 {
 	return 0
 }
 
-func (x *Beat) GetMayBeReplaced() bool {
+func (x *Beat) GetLedAt() int64 {
 	if x != nil {
-		return x.MayBeReplaced
+		return x.LedAt
 	}
-	return false
+	return 0
 }
 
 // Mark says that a log had got no further than an entry at a reading of the sender's clock.
@@ -905,7 +905,7 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
 	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\x121\n" +
 	"\breceived\x18\x14 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x122\n" +
-	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x91\x03\n" +
+	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x80\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -919,8 +919,8 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x03gap\x18\t \x01(\v2\x14.homeport.mirror.GapR\x03gap\x12\x18\n" +
 	"\aholding\x18\n" +
 	" \x01(\bR\aholding\x12-\n" +
-	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12&\n" +
-	"\x0fmay_be_replaced\x18\f \x01(\bR\rmayBeReplaced\"J\n" +
+	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12\x15\n" +
+	"\x06led_at\x18\f \x01(\x03R\x05ledAt\"J\n" +
 	"\x04Mark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +

@@ -115,7 +115,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.Gap = m.Gap.CloneVT()
 	r.Holding = m.Holding
 	r.OutboxIncarnation = m.OutboxIncarnation
-	r.MayBeReplaced = m.MayBeReplaced
+	r.LedAt = m.LedAt
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*shardpb.Batch, len(rhs))
 		for k, v := range rhs {
@@ -586,13 +586,8 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayBeReplaced {
-		i--
-		if m.MayBeReplaced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.LedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedAt))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -1333,8 +1328,8 @@ func (m *Beat) SizeVT() (n int) {
 	if m.OutboxIncarnation != 0 {
 		n += 9
 	}
-	if m.MayBeReplaced {
-		n += 2
+	if m.LedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2296,9 +2291,9 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LedAt", wireType)
 			}
-			var v int
+			m.LedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2308,12 +2303,11 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4115,9 +4109,9 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LedAt", wireType)
 			}
-			var v int
+			m.LedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4127,12 +4121,11 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Roster is a group's members, by node name.
@@ -711,6 +711,96 @@ func (x *Handicap) GetPoints() uint32 {
 	return 0
 }
 
+// RollCall asks a node which of the sender's groups it follows.
+type RollCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollCall) Reset() {
+	*x = RollCall{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollCall) ProtoMessage() {}
+
+func (x *RollCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
+func (*RollCall) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+}
+
+// RollAnswer lists those groups, and the term of each.
+type RollAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Terms         []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollAnswer) Reset() {
+	*x = RollAnswer{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollAnswer) ProtoMessage() {}
+
+func (x *RollAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
+func (*RollAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RollAnswer) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RollAnswer) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // Transfer is one step of sending a snapshot. Each is answered by a reply before the next is sent.
 type Transfer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +819,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +831,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +844,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -849,7 +939,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +951,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +964,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Offer) GetEra() *Era {
@@ -918,7 +1008,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1020,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1033,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -979,7 +1069,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1081,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1094,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1081,7 +1171,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aresting\x18\a \x01(\bR\aresting\"8\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06points\x18\x02 \x01(\rR\x06points\"\xe4\x01\n" +
+	"\x06points\x18\x02 \x01(\rR\x06points\"\n" +
+	"\n" +
+	"\bRollCall\":\n" +
+	"\n" +
+	"RollAnswer\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x14\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms\"\xe4\x01\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
@@ -1120,7 +1216,7 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(Reply_Verdict)(0), // 0: homeport.replica.Reply.Verdict
 	(*Roster)(nil),     // 1: homeport.replica.Roster
@@ -1130,10 +1226,12 @@ var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Report)(nil),     // 5: homeport.replica.Report
 	(*Pulse)(nil),      // 6: homeport.replica.Pulse
 	(*Handicap)(nil),   // 7: homeport.replica.Handicap
-	(*Transfer)(nil),   // 8: homeport.replica.Transfer
-	(*Offer)(nil),      // 9: homeport.replica.Offer
-	(*Chunk)(nil),      // 10: homeport.replica.Chunk
-	(*Reply)(nil),      // 11: homeport.replica.Reply
+	(*RollCall)(nil),   // 8: homeport.replica.RollCall
+	(*RollAnswer)(nil), // 9: homeport.replica.RollAnswer
+	(*Transfer)(nil),   // 10: homeport.replica.Transfer
+	(*Offer)(nil),      // 11: homeport.replica.Offer
+	(*Chunk)(nil),      // 12: homeport.replica.Chunk
+	(*Reply)(nil),      // 13: homeport.replica.Reply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
@@ -1142,9 +1240,9 @@ var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 3: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
 	1,  // 4: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
 	7,  // 5: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
-	9,  // 6: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	10, // 7: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	11, // 8: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	11, // 6: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	12, // 7: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	13, // 8: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
 	4,  // 9: homeport.replica.Offer.era:type_name -> homeport.replica.Era
 	2,  // 10: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
 	0,  // 11: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
@@ -1160,7 +1258,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[9].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -1171,7 +1269,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A leader cannot know that it still leads: it may have been paused, or cut off just as it invited a
+// successor. It can only know that it led at some moment in the past. A roll call finds such a moment
+// for all of a node's groups, with one question to each peer.
+//
+// The argument is that of Raft's quorum read. A successor needs the votes of a majority, and a voter's
+// term rises with its vote. So if a majority is still in the leader's term after the question was
+// asked, nobody had succeeded it before then. That rests on no timeout and on no clock's rate.
+
+// rollCallWait is how long an answer is of any use.
+const rollCallWait = time.Second
+
+// CallRoll asks the followers of the groups that this node leads whether they still follow it.
+func (h *Host) CallRoll() {
+	asked := h.m.Now()
+	for _, p := range h.peerList {
+		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) }
+		if !h.closed && p.up() && slices.ContainsFunc(h.sorted, follows) {
+			h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(rollCallWait), func(a *replicapb.RollAnswer) { p.answeredRoll(a, asked) })
+		}
+	}
+}
+
+func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
+	a := &replicapb.RollAnswer{}
+	for _, g := range h.sorted {
+		if g.leader != nil && g.leader.name == from.Name && g.leader.life == from.Life {
+			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
+		}
+	}
+	answer(a)
+}
+
+func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
+	for i := range min(len(a.GetGroups()), len(a.GetTerms())) {
+		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
+			f := g.follower(p.name)
+			f.followedAt = max(f.followedAt, asked)
+		}
+	}
+}
+
+// LedAt returns the latest instant at which this replica is known to have had no successor. It returns
+// zero if the replica does not lead, or if no roll call has shown that it does.
+func (g *Group) LedAt() machine.Instant {
+	if g.lead == nil || !g.status.Leading {
+		return 0
+	}
+	instants := make([]machine.Instant, 0, 4)
+	for _, node := range g.roster().GetVoters() {
+		if node == g.host.name {
+			instants = append(instants, g.host.m.Now())
+		} else {
+			instants = append(instants, g.follower(node).followedAt)
+		}
+	}
+	slices.Sort(instants)
+	return instants[(len(instants)-1)/2] // a majority followed at this instant or later
+}
