@@ -91,8 +91,11 @@ func TestIdleGroupsCostNothing(t *testing.T) {
 func TestGroupsShareMessagesAndSyncs(t *testing.T) {
 	c := running(t, 3, 30)
 	c.Run(time.Second)
-	clear(c.messages)
 	a := c.node("a")
+	// A tick may retire segments, which takes a sync of its own. So the writes come just after one.
+	was := a.host.now
+	c.await("a tick", time.Second, func() bool { return a.host.now > was })
+	clear(c.messages)
 	syncs := a.host.syncer.durable
 	for id := GroupID(0); id < 30; id += 3 {
 		for range 10 {
