@@ -101,6 +101,7 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&options.Zones, "zones", 0, "zones to deal each region's nodes into")
 	flags.IntVar(&options.BasePort, "base-port", 0, "the first of the 1,000 ports that it may use (default 7100)")
 	flags.DurationVar(&options.RTT, "rtt", 70*time.Millisecond, "the round trip between sites")
+	flags.IntVar(&options.LinkMbit, "link-mbit", 0, "the megabits a second that the link carries each way (default: no limit)")
 	flags.BoolVar(&options.NoWitness, "no-witness", false, "run on two sites")
 	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "take over a region only on an operator's order")
 	flags.BoolVar(&options.TLS, "tls", false, "serve clients over TLS too; peers always use it")

@@ -112,7 +112,7 @@ func (c *Cluster) save(s *state) error {
 	if s.TLS {
 		layout.CA = c.path("certs", certs.AuthorityFile)
 	}
-	plan := link.Plan{RTT: s.RTT, Blocks: s.Blocks}
+	plan := link.Plan{RTT: s.RTT, Mbit: s.LinkMbit, Blocks: s.Blocks}
 	for _, m := range s.members() {
 		n := c.describe(s, m)
 		if m.site == witness {

@@ -29,6 +29,7 @@ type Options struct {
 	BasePort int    // by default 7100
 
 	RTT            time.Duration // by default 70 ms
+	LinkMbit       int           // each way between two sites; by default no limit
 	NoWitness      bool
 	ManualFailover bool
 	// TLS is for clients. Peers always use it.
@@ -110,6 +111,8 @@ func (c *Cluster) plan(o Options) (*state, error) {
 		return nil, fmt.Errorf("base-port: %d is not from 1024 to %d", o.BasePort, 1<<16-Ports)
 	case o.RTT < 0:
 		return nil, fmt.Errorf("rtt: %v is negative", o.RTT)
+	case o.LinkMbit < 0:
+		return nil, fmt.Errorf("link-mbit: %d is negative", o.LinkMbit)
 	case s.Name != "" && (o.Nodes != was.Nodes || o.Shards != was.Shards || o.BasePort != was.BasePort):
 		return nil, fmt.Errorf("the cluster in %s was created with --nodes %d --shards %d --base-port %d: keep to those, or use another folder",
 			c.dir, was.Nodes, was.Shards, was.BasePort)

@@ -21,9 +21,11 @@ import (
 // Plan is the network as it should be.
 type Plan struct {
 	// RTT is the round trip between any two sites. Inside a site there is none.
-	RTT       time.Duration `json:"rtt"`
-	Endpoints []Endpoint    `json:"endpoints"`
-	Blocks    []Block       `json:"blocks"`
+	RTT time.Duration `json:"rtt"`
+	// Mbit is the megabits a second that each direction between two sites carries. Zero is no limit.
+	Mbit      int        `json:"mbit"`
+	Endpoints []Endpoint `json:"endpoints"`
+	Blocks    []Block    `json:"blocks"`
 }
 
 // Endpoint is a process. The link connects to no other address.
@@ -48,6 +50,7 @@ func (p *Plan) blocks(from, to Endpoint) bool {
 type link struct {
 	planPath string
 	far      *delay
+	wires    sync.Map // by the sites at their ends
 
 	mutex   sync.RWMutex
 	plan    *Plan

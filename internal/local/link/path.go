@@ -90,6 +90,9 @@ func (p *path) read(source net.Conn) {
 	for {
 		n, err := source.Read(buffer)
 		chunk := bytes.Clone(buffer[:n])
+		if plan, _ := p.link.current(); plan.Mbit > 0 && p.from.Site != p.to.Site {
+			p.link.wire(p.from, p.to).transmit(n, plan.Mbit)
+		}
 		_ = p.window.Acquire(context.Background(), int64(n))
 		p.travel(func() {
 			p.mutex.Lock()
