@@ -57,6 +57,18 @@ const (
 	FarWriteWait     = 900 * time.Millisecond
 )
 
+// SmallWriteBytes is the largest write that even a new connection carries over the link within FarWriteWait.
+const SmallWriteBytes = 32 << 10
+
+// TimeForSize is how much longer than WriteWait a write of so many bytes may take, once it is under way.
+// A large one gets a few seconds to wait behind others, and the time that it needs at 4 Mbit/s.
+func TimeForSize(bytes int) time.Duration {
+	if bytes <= SmallWriteBytes {
+		return 0
+	}
+	return 5*time.Second + time.Duration(bytes)*2*time.Second>>20
+}
+
 // What a client may send at once. The largest commit fits in a request, with its keys and conditions.
 const (
 	RequestBytes  = 6 << 20

@@ -60,6 +60,7 @@ const (
 	TopicFarView    Topic = 13 // an operator's questions to the other region
 	TopicMarks      Topic = 14 // what a shard's copies know of its lag
 	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
+	TopicFarBody    Topic = 16 // the requests of large far writes, ahead of their orders
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -80,7 +81,7 @@ func (t Topic) Lane() Lane {
 		return LaneData
 	case TopicCall, TopicFarWrite, TopicFarView:
 		return LaneCalls
-	case TopicSnapshot, TopicSeed, TopicAtlas:
+	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas:
 		return LaneBulk
 	default:
 		return LaneControl
@@ -92,7 +93,7 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
-	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarView, TopicSeed:
+	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:
 		return from == to

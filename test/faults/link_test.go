@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -44,6 +46,15 @@ func TestCut(t *testing.T) {
 			r.finishUnharmed()
 		})
 	}
+}
+
+// Each write needs more than a second of this link, which is longer than a small one may wait.
+func TestLargeFarWritesCrossANarrowLink(t *testing.T) {
+	r := start(t, local.Options{LinkMbit: 8})
+	document := `"` + strings.Repeat("x", limits.RecordBytes-2) + `"`
+	r.write(west, eastShop, put("a", document), put("b", document))
+	r.writeToBoth(east, westShop, put("a", document))
+	r.finishUnharmed()
 }
 
 func TestOneMachinesBadLink(t *testing.T) {

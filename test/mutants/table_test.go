@@ -258,6 +258,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAFarWriteThatIsDeliveredLateIsNotApplied"},
 	},
 	{
+		"order a large far write after a pause",
+		[]edit{{"mirror/largewrite.go", "receipt.GetStored() && !w.overdue()", "receipt.GetStored()"}},
+		catcher{"internal/core", "TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied"},
+	},
+	{
+		"wait out a cut with a large far write",
+		[]edit{{"mirror/largewrite.go", "return silent && now >= w.Deadline ||", "return silent && false ||"}},
+		catcher{"internal/core", "TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
+	},
+	{
 		"report no lag while the log is idle",
 		[]edit{{"mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
 		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -18,6 +19,7 @@ type FarWrite struct {
 	// Epoch is the tenant's, as the sender knows it.
 	Epoch uint64
 	// Deadline is when the sender gives up or, at the receiver, the last instant to propose it.
+	// A large write outlasts it for as long as the link answers: see largewrite.go.
 	Deadline machine.Instant
 }
 
@@ -33,12 +35,7 @@ func (mr *Mirror) Forward(id uint32, w FarWrite, done func(*pb.Response)) {
 		return
 	}
 	asked := s.peer
-	clock := &asked.clock
-	question := &mirrorpb.FarWrite{
-		Request: w.Request, Actor: w.Actor, Epoch: w.Epoch,
-		Life: clock.Life, Expiry: int64(clock.AtLeast(w.Deadline.Add(-commitAllowance))),
-	}
-	mr.far.Ask(asked.address, question, w.Deadline, func(answer *mirrorpb.FarAnswer) {
+	answered := func(answer *mirrorpb.FarAnswer) {
 		switch {
 		case answer == nil:
 			done(pb.Unknownf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and did not answer; retry with the same idempotency key", mr.region.Other().Name()).Response())
@@ -47,10 +44,26 @@ func (mr *Mirror) Forward(id uint32, w FarWrite, done func(*pb.Response)) {
 		default:
 			done(answer.Response)
 		}
-	})
+	}
+	if size := w.Request.SizeVT(); size > limits.SmallWriteBytes {
+		asked.sendLarge(w, size, answered)
+	} else {
+		mr.far.Ask(asked.address, asked.question(w), w.Deadline, answered)
+	}
+}
+
+// question words a write for the peer, with its expiry on the peer's clock.
+func (p *peer) question(w FarWrite) *mirrorpb.FarWrite {
+	return &mirrorpb.FarWrite{
+		Request: w.Request, Actor: w.Actor, Epoch: w.Epoch,
+		Life: p.clock.Life, Expiry: int64(p.clock.AtLeast(w.Deadline.Add(-commitAllowance))),
+	}
 }
 
 func (mr *Mirror) receiveFarWrite(_ machine.Sender, w *mirrorpb.FarWrite, answer func(*mirrorpb.FarAnswer)) {
+	if w.Body != 0 {
+		w.Request = mr.bodies.take(w.Body)
+	}
 	expiry := machine.Instant(w.Expiry)
 	if w.Life != mr.m.Self().Life || mr.m.Now() >= expiry || w.Request == nil {
 		answer(&mirrorpb.FarAnswer{})

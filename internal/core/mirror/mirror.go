@@ -65,8 +65,10 @@ type Mirror struct {
 	streams []*stream         // by shard number
 	peers   []*peer
 	readers readers
+	bodies  bodies
 	pulsed  machine.Instant
 	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
+	uploads *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
 	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
 	near    *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
 }
@@ -79,6 +81,8 @@ func New(m machine.Machine, geography directory.Geography, holder lease.Holder, 
 	}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
+	mr.bodies = bodies{m: m, byID: map[uint64]*pb.Request{}}
+	mr.uploads = call.NewLine(m, machine.TopicFarBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)

@@ -25,11 +25,13 @@ type peer struct {
 	clock   machine.PeerClock
 	streams []*stream // whose twins it leads
 	hellos  []*mirrorpb.Hello
+	large   []*largeWrite // in the order of their coming
 
 	data, greetings *machine.Throttle
 	sent, beaten    machine.Instant
 	used            machine.Instant
-	reachedUntil    machine.Instant
+	// reachedAt is when the latest probe that it has answered was sent.
+	reachedAt machine.Instant
 }
 
 func (mr *Mirror) peer(address machine.Peer) *peer {
@@ -81,6 +83,7 @@ func (p *peer) sendData() {
 
 // pulse sends a heartbeat if one is due, and reports whether the peer is worth remembering.
 func (p *peer) pulse() bool {
+	p.watchLarge()
 	now := p.mirror.m.Now()
 	if len(p.streams) == 0 {
 		return now.Sub(p.used) < forgetAfter

@@ -65,8 +65,15 @@ func (mr *Mirror) probe() {
 		groups = append(groups, replica.DirectoryGroup)
 	}
 	for _, address := range sharers(mr.geography.Far(), groups) {
-		mr.peer(address).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true})
+		mr.peer(address).probe()
 	}
+}
+
+func (p *peer) probe() { p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true}) }
+
+// reached reports whether the peer has answered a recent probe.
+func (p *peer) reached() bool {
+	return p.reachedAt != 0 && p.mirror.m.Now().Sub(p.reachedAt) < reachLasts
 }
 
 // hearProbe answers a probe, or notes an answer. One that TCP has held back counts from when it was asked for.
@@ -75,16 +82,16 @@ func (p *peer) hearProbe(e *mirrorpb.Envelope) {
 		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock})
 	}
 	if e.Probed != 0 && e.YourLife == p.mirror.m.Self().Life {
-		p.reachedUntil = max(p.reachedUntil, machine.Instant(e.Probed).Add(reachLasts))
+		p.reachedAt = max(p.reachedAt, machine.Instant(e.Probed))
 	}
 }
 
 // Unreached counts the far copies of a group that do not answer this node. In a cut, or if they are
 // dead, every copy here has the same count.
 func (mr *Mirror) Unreached(id replica.GroupID) (count uint32) {
-	far, now := mr.geography.Far(), mr.m.Now()
+	far := mr.geography.Far()
 	for _, member := range copiesOf(far, id) {
-		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == far.Members[member].Peer && now < p.reachedUntil }) {
+		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == far.Members[member].Peer && p.reached() }) {
 			count++
 		}
 	}

@@ -35,7 +35,7 @@ func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline mac
 	}
 	q.PatienceMs = uint32(deadline.Sub(r.m.Now()).Milliseconds())
 	q.Life, q.Expiry = clock.Life, int64(clock.AtLeast(deadline))
-	r.line.Ask(to, q, deadline, func(a *routerpb.Answer) {
+	r.line.Ask(to, q, deadline.Add(limits.TimeForSize(q.GetRequest().SizeVT())), func(a *routerpb.Answer) {
 		if a.GetLife() != 0 {
 			clock.Observe(a.Life, machine.Instant(a.Clock), r.m.Now())
 		}

@@ -89,6 +89,9 @@ func (j *job) patience() time.Duration {
 	}
 }
 
+// grace is how long after its deadline an attempt that is under way may still finish. None starts in that time.
+func (j *job) grace() time.Duration { return limits.TimeForSize(j.GetRequest().SizeVT()) }
+
 func (r *Router) askShard(id uint32, request *pb.Request, reply func(*pb.Response)) {
 	if int(id) >= len(r.shards) {
 		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(r.shards)).Response())
@@ -132,13 +135,19 @@ func (r *Router) advance(j *job) {
 func (r *Router) expire(j *job) {
 	switch {
 	case j.answered():
+	case j.out && r.m.Now() < j.deadline.Add(j.grace()):
+		r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
 	case j.out:
-		r.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "no answer came in time; retry, a write with the same idempotency key"))
+		r.refuse(j, errNoAnswer())
 	case j.fallback != nil:
 		r.respond(j, j.fallback)
 	default:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node that serves this answered in time; try again"))
 	}
+}
+
+func errNoAnswer() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "no answer came in time; retry, a write with the same idempotency key")
 }
 
 func (r *Router) refuse(j *job, e *pb.Error) { r.respond(j, e.Response()) }

@@ -39,7 +39,7 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 // hopDeadline returns when to give up on one node, leaving time to try another if that is safe.
 func (j *job) hopDeadline(now machine.Instant) machine.Instant {
 	switch request := j.GetRequest(); {
-	case request == nil || request.GetDigest() != nil || !j.repeatable():
+	case request == nil || request.GetDigest() != nil || !j.repeatable() || j.grace() > 0:
 		return j.deadline
 	case request.Writes():
 		return min(j.deadline, now.Add(limits.FarWriteWait+hopPatience/4))
@@ -109,6 +109,6 @@ func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 func (r *Router) giveUp(j *job) {
 	j.out = true
 	if j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
-		r.deadlines.At(r.m.Now().Add(transit), func() { r.expire(j) })
+		r.deadlines.At(r.m.Now().Add(transit), func() { r.refuse(j, errNoAnswer()) })
 	}
 }

@@ -188,7 +188,7 @@ func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		r.later(j, e)
 	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
-		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, j.deadline, func(delivered bool) {
+		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, j.deadline.Add(j.grace()), func(delivered bool) {
 			if delivered {
 				r.acknowledge(j, result)
 			} else {

@@ -24,6 +24,7 @@ var topicNames = [...]string{
 	machine.TopicFarView:    "far_view",
 	machine.TopicMarks:      "marks",
 	machine.TopicRollCall:   "roll_call",
+	machine.TopicFarBody:    "far_body",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -644,8 +644,10 @@ type FarWrite struct {
 	// The tenant's epoch as the sender knows it.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// It must not be proposed after this reading of this life's clock.
-	Life          uint64 `protobuf:"fixed64,4,opt,name=life,proto3" json:"life,omitempty"`
-	Expiry        int64  `protobuf:"varint,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Life   uint64 `protobuf:"fixed64,4,opt,name=life,proto3" json:"life,omitempty"`
+	Expiry int64  `protobuf:"varint,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// For a large write, the FarBody that was sent ahead in place of the request.
+	Body          uint64 `protobuf:"fixed64,10,opt,name=body,proto3" json:"body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,110 @@ func (x *FarWrite) GetExpiry() int64 {
 	return 0
 }
 
+func (x *FarWrite) GetBody() uint64 {
+	if x != nil {
+		return x.Body
+	}
+	return 0
+}
+
+// FarBody is a large write's request. The receiver keeps it for a moment, and acts only on a FarWrite that names it.
+type FarBody struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request       *homeportv1.Request    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FarBody) Reset() {
+	*x = FarBody{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FarBody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FarBody) ProtoMessage() {}
+
+func (x *FarBody) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FarBody.ProtoReflect.Descriptor instead.
+func (*FarBody) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FarBody) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FarBody) GetRequest() *homeportv1.Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type FarBodyReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stored        bool                   `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FarBodyReceipt) Reset() {
+	*x = FarBodyReceipt{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FarBodyReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FarBodyReceipt) ProtoMessage() {}
+
+func (x *FarBodyReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FarBodyReceipt.ProtoReflect.Descriptor instead.
+func (*FarBodyReceipt) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FarBodyReceipt) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
+}
+
 type FarAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the receiver did nothing and the sender should look for the owner again.
@@ -725,7 +831,7 @@ type FarAnswer struct {
 
 func (x *FarAnswer) Reset() {
 	*x = FarAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +843,7 @@ func (x *FarAnswer) String() string {
 func (*FarAnswer) ProtoMessage() {}
 
 func (x *FarAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +856,7 @@ func (x *FarAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarAnswer.ProtoReflect.Descriptor instead.
 func (*FarAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FarAnswer) GetResponse() *homeportv1.Response {
@@ -774,7 +880,7 @@ type SeedQuestion struct {
 
 func (x *SeedQuestion) Reset() {
 	*x = SeedQuestion{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +892,7 @@ func (x *SeedQuestion) String() string {
 func (*SeedQuestion) ProtoMessage() {}
 
 func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +905,7 @@ func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedQuestion.ProtoReflect.Descriptor instead.
 func (*SeedQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SeedQuestion) GetShard() uint32 {
@@ -840,7 +946,7 @@ type SeedAnswer struct {
 
 func (x *SeedAnswer) Reset() {
 	*x = SeedAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +958,7 @@ func (x *SeedAnswer) String() string {
 func (*SeedAnswer) ProtoMessage() {}
 
 func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +971,7 @@ func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAnswer.ProtoReflect.Descriptor instead.
 func (*SeedAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SeedAnswer) GetRefused() bool {
@@ -936,13 +1042,20 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\tdelivered\x18\x03 \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\";\n" +
 	"\x03Gap\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1a\n" +
-	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\x92\x01\n" +
+	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\xa6\x01\n" +
 	"\bFarWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.homeport.v1.RequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04life\x18\x04 \x01(\x06R\x04life\x12\x16\n" +
-	"\x06expiry\x18\x05 \x01(\x03R\x06expiry\">\n" +
+	"\x06expiry\x18\x05 \x01(\x03R\x06expiry\x12\x12\n" +
+	"\x04body\x18\n" +
+	" \x01(\x06R\x04body\"I\n" +
+	"\aFarBody\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
+	"\arequest\x18\x02 \x01(\v2\x14.homeport.v1.RequestR\arequest\"(\n" +
+	"\x0eFarBodyReceipt\x12\x16\n" +
+	"\x06stored\x18\x01 \x01(\bR\x06stored\">\n" +
 	"\tFarAnswer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\"\x87\x01\n" +
 	"\fSeedQuestion\x12\x14\n" +
@@ -967,7 +1080,7 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte {
 	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_core_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*Envelope)(nil),            // 0: homeport.mirror.Envelope
 	(*Hello)(nil),               // 1: homeport.mirror.Hello
@@ -978,38 +1091,41 @@ var file_internal_core_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*ShardMarks)(nil),          // 6: homeport.mirror.ShardMarks
 	(*Gap)(nil),                 // 7: homeport.mirror.Gap
 	(*FarWrite)(nil),            // 8: homeport.mirror.FarWrite
-	(*FarAnswer)(nil),           // 9: homeport.mirror.FarAnswer
-	(*SeedQuestion)(nil),        // 10: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),          // 11: homeport.mirror.SeedAnswer
-	(*ownership.Account)(nil),   // 12: homeport.ownership.Account
-	(*shardpb.LossRecord)(nil),  // 13: homeport.shard.LossRecord
-	(*shardpb.Batch)(nil),       // 14: homeport.shard.Batch
-	(*homeportv1.Request)(nil),  // 15: homeport.v1.Request
-	(*homeportv1.Response)(nil), // 16: homeport.v1.Response
-	(*shardpb.Salvage)(nil),     // 17: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),        // 18: homeport.shard.Seed
+	(*FarBody)(nil),             // 9: homeport.mirror.FarBody
+	(*FarBodyReceipt)(nil),      // 10: homeport.mirror.FarBodyReceipt
+	(*FarAnswer)(nil),           // 11: homeport.mirror.FarAnswer
+	(*SeedQuestion)(nil),        // 12: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),          // 13: homeport.mirror.SeedAnswer
+	(*ownership.Account)(nil),   // 14: homeport.ownership.Account
+	(*shardpb.LossRecord)(nil),  // 15: homeport.shard.LossRecord
+	(*shardpb.Batch)(nil),       // 16: homeport.shard.Batch
+	(*homeportv1.Request)(nil),  // 17: homeport.v1.Request
+	(*homeportv1.Response)(nil), // 18: homeport.v1.Response
+	(*shardpb.Salvage)(nil),     // 19: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),        // 20: homeport.shard.Seed
 }
 var file_internal_core_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	1,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
 	2,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
-	12, // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
+	14, // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
 	3,  // 3: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
 	3,  // 4: homeport.mirror.Hello.received:type_name -> homeport.mirror.Mark
-	13, // 5: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	14, // 6: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	15, // 5: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	16, // 6: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
 	7,  // 7: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
 	6,  // 8: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
 	3,  // 9: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
 	3,  // 10: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
-	15, // 11: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
-	16, // 12: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
-	17, // 13: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	18, // 14: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 11: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
+	17, // 12: homeport.mirror.FarBody.request:type_name -> homeport.v1.Request
+	18, // 13: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
+	19, // 14: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	20, // 15: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_mirror_mirrorpb_mirror_proto_init() }
@@ -1023,7 +1139,7 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
