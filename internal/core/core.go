@@ -82,7 +82,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
-		Resolve: d.Resolve, Handicap: link.Unreached, Watermark: c.Watermark,
+		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

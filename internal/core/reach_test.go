@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,4 +116,52 @@ func TestWhatHindersAllCopiesAlikeMovesNoLeader(t *testing.T) {
 			c.keepsItsLeaders(func() {})
 		})
 	}
+}
+
+// loseLarge loses the messages of over a kilobyte on some routes between the regions, as a wrong MTU does.
+func (c *cluster) loseLarge(on func(from, to machine.Peer) bool) {
+	var large bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) { large = len(body) > 1<<10 }
+	c.Blocked = func(from, to machine.Peer) bool { return large && from.Site != to.Site && on(from, to) }
+}
+
+// In each of these every replica's probes fare alike, so they cannot tell which should lead.
+func TestAShardThatStaysStalledTriesOtherLeaders(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(c *cluster, leader, twin machine.Peer){
+		"every node misses one far node": func(c *cluster, _, _ machine.Peer) {
+			c.Blocked = func(from, to machine.Peer) bool { return from.Site != to.Site && from.Address[4:] == to.Address[4:] }
+		},
+		"the leader cannot send what is large": func(c *cluster, leader, _ machine.Peer) {
+			c.loseLarge(func(from, _ machine.Peer) bool { return from == leader })
+		},
+		"its twin cannot receive what is large": func(c *cluster, _, twin machine.Peer) {
+			c.loseLarge(func(_, to machine.Peer) bool { return to == twin })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSteadyCluster(t)
+			fault(c, c.leader(east, 0).peer, c.leader(west, 0).peer)
+			token := c.must(east, put("east", "a", noise(1, 4<<10), "")).GetCommit().Token
+			c.Run(time.Minute)
+			c.keepsItsLeaders(func() { c.must(west, get("east", "a", token)) })
+			equal(c, "West's lag is normal", c.status(west).Link.LagSeconds < 1, true)
+		})
+	}
+}
+
+func TestAShardThatNoLeaderCanUnstallIsNamedInAnAlarm(t *testing.T) {
+	c := newSteadyCluster(t)
+	named := func(region pb.Region) bool {
+		return slices.ContainsFunc(c.status(region).Alarms, func(alarm string) bool {
+			return strings.Contains(alarm, "shards [0] are stalled") && strings.Contains(alarm, "east-") && strings.Contains(alarm, "west-")
+		})
+	}
+	c.loseLarge(func(_, _ machine.Peer) bool { return true })
+	c.must(east, put("east", "a", noise(1, 4<<10), ""))
+	c.Run(2 * time.Minute)
+	c.keepsItsLeaders(func() { equal(c, "both regions name the shard", named(east) && named(west), true) })
+	c.heal()
+	c.converge()
+	equal(c, "some region names the shard", named(east) || named(west), false)
 }

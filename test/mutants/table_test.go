@@ -268,6 +268,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
 	},
 	{
+		"go on leading a shard that is stalled",
+		[]edit{{"mirror/stall.go", "return mr.unreached(id) + 1", "return mr.unreached(id)"}},
+		catcher{"internal/core", "TestAShardThatStaysStalledTriesOtherLeaders"},
+	},
+	{
 		"report no lag while the log is idle",
 		[]edit{{"mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
 		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},

@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -65,19 +66,21 @@ type Mirror struct {
 	streams []*stream         // by shard number
 	peers   []*peer
 	readers readers
-	bodies  bodies
-	pulsed  machine.Instant
-	far     *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
-	uploads *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
-	seeds   *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
-	near    *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
+	// failedUntil has the shards that have lately stalled while this node led them.
+	failedUntil map[replica.GroupID]machine.Instant
+	bodies      bodies
+	pulsed      machine.Instant
+	far         *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
+	uploads     *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
+	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
+	near        *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
 }
 
 // New starts a node's end of the link.
 func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
-		copies: map[uint32]*marks{}, readers: readers{m: m}, pulsed: m.Now(),
+		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m}, pulsed: m.Now(),
 	}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)

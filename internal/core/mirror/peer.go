@@ -22,6 +22,7 @@ const (
 type peer struct {
 	mirror  *Mirror
 	address machine.Peer
+	name    string // once it has been heard
 	clock   machine.PeerClock
 	streams []*stream // whose twins it leads
 	hellos  []*mirrorpb.Hello
@@ -117,20 +118,37 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 		return
 	}
 	p, now := mr.peer(from.Peer), mr.m.Now()
+	p.name = from.Name
 	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
 	if e.YourLife == mr.m.Self().Life {
 		sent.ours = machine.Instant(e.YourClock)
 	}
-	for _, h := range e.Hellos {
-		if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {
-			s.hearHello(p, h, sent)
+	p.hearHellos(e.Hellos, sent)
+	for _, r := range e.Referrals {
+		if s := mr.stream(r.Shard); s != nil {
+			s.peerLeader, s.referredAt = r.Leader, now
 		}
 	}
 	for _, b := range e.Beats {
 		if s := mr.stream(b.Shard); s != nil && s.peer == p {
 			s.hearBeat(b, sent)
 		}
+	}
+}
+
+func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
+	mr := p.mirror
+	var referrals []*mirrorpb.Referral
+	for _, h := range hellos {
+		if r := mr.refer(h.Shard); r != nil {
+			referrals = append(referrals, r)
+		} else if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {
+			s.hearHello(p, h, sent)
+		}
+	}
+	if len(referrals) > 0 {
+		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Referrals: referrals})
 	}
 }

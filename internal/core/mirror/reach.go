@@ -86,9 +86,9 @@ func (p *peer) hearProbe(e *mirrorpb.Envelope) {
 	}
 }
 
-// Unreached counts the far copies of a group that do not answer this node. In a cut, or if they are
+// unreached counts the far copies of a group that do not answer this node. In a cut, or if they are
 // dead, every copy here has the same count.
-func (mr *Mirror) Unreached(id replica.GroupID) (count uint32) {
+func (mr *Mirror) unreached(id replica.GroupID) (count uint32) {
 	far := mr.geography.Far()
 	for _, member := range copiesOf(far, id) {
 		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == far.Members[member].Peer && p.reached() }) {

@@ -41,6 +41,7 @@ type stream struct {
 	upkeep
 	seeding
 	lossSharing
+	stall
 }
 
 // posture is the part of an account whose change starts everything afresh.
@@ -61,6 +62,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account()),
 	}
 	s.ticked, s.drain = now, drainOf(sh.State().Drain)
+	s.stall = stall{movedAt: now, fedAt: now}
 	s.resetSender()
 	return s
 }
@@ -126,6 +128,7 @@ func (s *stream) pulse(standing lease.Standing) {
 		s.greet()
 	}
 	s.markOutbox()
+	s.watchStall(standing.LinkUp)
 	s.resend()
 	s.tend(standing)
 	s.reseed()
@@ -136,7 +139,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.Account()
 	b := &mirrorpb.Beat{
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
-		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()),
+		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
@@ -144,7 +147,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
-	s.heard = s.m.Now()
+	s.heard, s.peerStarved = s.m.Now(), b.Starved
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {

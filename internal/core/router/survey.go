@@ -59,7 +59,7 @@ func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*router
 }
 
 func (r *Router) report() *routerpb.Answer {
-	a := &routerpb.Answer{}
+	a := &routerpb.Answer{Alarms: r.Mirror.Alarms()}
 	for s := range r.Copies {
 		if s.Status().Ready {
 			a.Shards = append(a.Shards, r.Mirror.Report(s))

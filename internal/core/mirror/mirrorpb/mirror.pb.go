@@ -35,8 +35,9 @@ type Envelope struct {
 	Hellos    []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
 	Beats     []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
 	// The sender wants an answer, which has this envelope's clock as probed.
-	Probe         bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
-	Probed        int64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	Probe         bool        `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probed        int64       `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	Referrals     []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +121,66 @@ func (x *Envelope) GetProbed() int64 {
 	return 0
 }
 
+func (x *Envelope) GetReferrals() []*Referral {
+	if x != nil {
+		return x.Referrals
+	}
+	return nil
+}
+
+// Referral is a follower's answer to a hello. It names the node that leads the shard.
+type Referral struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Leader        string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Referral) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Referral) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
 // Hello introduces a shard's leader, and is repeated while there is anything to agree on.
 type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +203,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +215,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[1]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +228,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetShard() uint32 {
@@ -253,13 +314,15 @@ type Beat struct {
 	// The outbox's last entry and the instant at which the sender last knew that it led make a mark. Zero is no mark.
 	OutboxIncarnation uint64 `protobuf:"fixed64,11,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
 	LedAt             int64  `protobuf:"varint,12,opt,name=led_at,json=ledAt,proto3" json:"led_at,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The receiver has written entries that have not arrived, and none has for a while.
+	Starved       bool `protobuf:"varint,15,opt,name=starved,proto3" json:"starved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[2]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +334,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[2]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +347,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Beat) GetShard() uint32 {
@@ -371,6 +434,13 @@ func (x *Beat) GetLedAt() int64 {
 	return 0
 }
 
+func (x *Beat) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
 // Mark says that a log had got no further than an entry at a reading of the sender's clock.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -383,7 +453,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +465,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +478,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetIncarnation() uint64 {
@@ -441,7 +511,7 @@ type MarksQuestion struct {
 
 func (x *MarksQuestion) Reset() {
 	*x = MarksQuestion{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +523,7 @@ func (x *MarksQuestion) String() string {
 func (*MarksQuestion) ProtoMessage() {}
 
 func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +536,7 @@ func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarksQuestion.ProtoReflect.Descriptor instead.
 func (*MarksQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 type MarksAnswer struct {
@@ -480,7 +550,7 @@ type MarksAnswer struct {
 
 func (x *MarksAnswer) Reset() {
 	*x = MarksAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +562,7 @@ func (x *MarksAnswer) String() string {
 func (*MarksAnswer) ProtoMessage() {}
 
 func (x *MarksAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +575,7 @@ func (x *MarksAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarksAnswer.ProtoReflect.Descriptor instead.
 func (*MarksAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarksAnswer) GetClock() int64 {
@@ -534,7 +604,7 @@ type ShardMarks struct {
 
 func (x *ShardMarks) Reset() {
 	*x = ShardMarks{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +616,7 @@ func (x *ShardMarks) String() string {
 func (*ShardMarks) ProtoMessage() {}
 
 func (x *ShardMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +629,7 @@ func (x *ShardMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMarks.ProtoReflect.Descriptor instead.
 func (*ShardMarks) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardMarks) GetShard() uint32 {
@@ -594,7 +664,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +676,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +689,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetAttempt() uint64 {
@@ -654,7 +724,7 @@ type FarWrite struct {
 
 func (x *FarWrite) Reset() {
 	*x = FarWrite{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +736,7 @@ func (x *FarWrite) String() string {
 func (*FarWrite) ProtoMessage() {}
 
 func (x *FarWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +749,7 @@ func (x *FarWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarWrite.ProtoReflect.Descriptor instead.
 func (*FarWrite) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FarWrite) GetRequest() *homeportv1.Request {
@@ -735,7 +805,7 @@ type FarBody struct {
 
 func (x *FarBody) Reset() {
 	*x = FarBody{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +817,7 @@ func (x *FarBody) String() string {
 func (*FarBody) ProtoMessage() {}
 
 func (x *FarBody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +830,7 @@ func (x *FarBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarBody.ProtoReflect.Descriptor instead.
 func (*FarBody) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FarBody) GetId() uint64 {
@@ -786,7 +856,7 @@ type FarBodyReceipt struct {
 
 func (x *FarBodyReceipt) Reset() {
 	*x = FarBodyReceipt{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +868,7 @@ func (x *FarBodyReceipt) String() string {
 func (*FarBodyReceipt) ProtoMessage() {}
 
 func (x *FarBodyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +881,7 @@ func (x *FarBodyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarBodyReceipt.ProtoReflect.Descriptor instead.
 func (*FarBodyReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FarBodyReceipt) GetStored() bool {
@@ -831,7 +901,7 @@ type FarAnswer struct {
 
 func (x *FarAnswer) Reset() {
 	*x = FarAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +913,7 @@ func (x *FarAnswer) String() string {
 func (*FarAnswer) ProtoMessage() {}
 
 func (x *FarAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +926,7 @@ func (x *FarAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarAnswer.ProtoReflect.Descriptor instead.
 func (*FarAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FarAnswer) GetResponse() *homeportv1.Response {
@@ -880,7 +950,7 @@ type SeedQuestion struct {
 
 func (x *SeedQuestion) Reset() {
 	*x = SeedQuestion{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +962,7 @@ func (x *SeedQuestion) String() string {
 func (*SeedQuestion) ProtoMessage() {}
 
 func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +975,7 @@ func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedQuestion.ProtoReflect.Descriptor instead.
 func (*SeedQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SeedQuestion) GetShard() uint32 {
@@ -946,7 +1016,7 @@ type SeedAnswer struct {
 
 func (x *SeedAnswer) Reset() {
 	*x = SeedAnswer{}
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1028,7 @@ func (x *SeedAnswer) String() string {
 func (*SeedAnswer) ProtoMessage() {}
 
 func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1041,7 @@ func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAnswer.ProtoReflect.Descriptor instead.
 func (*SeedAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SeedAnswer) GetRefused() bool {
@@ -992,7 +1062,7 @@ var File_internal_core_mirror_mirrorpb_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe7\x01\n" +
+	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa0\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1001,7 +1071,12 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\"\xd8\x02\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\x127\n" +
+	"\treferrals\x18\n" +
+	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
+	"\bReferral\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xd8\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
@@ -1011,7 +1086,7 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
 	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\x121\n" +
 	"\breceived\x18\x14 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x122\n" +
-	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x80\x03\n" +
+	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x9a\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1026,7 +1101,8 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\aholding\x18\n" +
 	" \x01(\bR\aholding\x12-\n" +
 	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12\x15\n" +
-	"\x06led_at\x18\f \x01(\x03R\x05ledAt\"J\n" +
+	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
+	"\astarved\x18\x0f \x01(\bR\astarved\"J\n" +
 	"\x04Mark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +
@@ -1080,52 +1156,54 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte {
 	return file_internal_core_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_core_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_core_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*Envelope)(nil),            // 0: homeport.mirror.Envelope
-	(*Hello)(nil),               // 1: homeport.mirror.Hello
-	(*Beat)(nil),                // 2: homeport.mirror.Beat
-	(*Mark)(nil),                // 3: homeport.mirror.Mark
-	(*MarksQuestion)(nil),       // 4: homeport.mirror.MarksQuestion
-	(*MarksAnswer)(nil),         // 5: homeport.mirror.MarksAnswer
-	(*ShardMarks)(nil),          // 6: homeport.mirror.ShardMarks
-	(*Gap)(nil),                 // 7: homeport.mirror.Gap
-	(*FarWrite)(nil),            // 8: homeport.mirror.FarWrite
-	(*FarBody)(nil),             // 9: homeport.mirror.FarBody
-	(*FarBodyReceipt)(nil),      // 10: homeport.mirror.FarBodyReceipt
-	(*FarAnswer)(nil),           // 11: homeport.mirror.FarAnswer
-	(*SeedQuestion)(nil),        // 12: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),          // 13: homeport.mirror.SeedAnswer
-	(*ownership.Account)(nil),   // 14: homeport.ownership.Account
-	(*shardpb.LossRecord)(nil),  // 15: homeport.shard.LossRecord
-	(*shardpb.Batch)(nil),       // 16: homeport.shard.Batch
-	(*homeportv1.Request)(nil),  // 17: homeport.v1.Request
-	(*homeportv1.Response)(nil), // 18: homeport.v1.Response
-	(*shardpb.Salvage)(nil),     // 19: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),        // 20: homeport.shard.Seed
+	(*Referral)(nil),            // 1: homeport.mirror.Referral
+	(*Hello)(nil),               // 2: homeport.mirror.Hello
+	(*Beat)(nil),                // 3: homeport.mirror.Beat
+	(*Mark)(nil),                // 4: homeport.mirror.Mark
+	(*MarksQuestion)(nil),       // 5: homeport.mirror.MarksQuestion
+	(*MarksAnswer)(nil),         // 6: homeport.mirror.MarksAnswer
+	(*ShardMarks)(nil),          // 7: homeport.mirror.ShardMarks
+	(*Gap)(nil),                 // 8: homeport.mirror.Gap
+	(*FarWrite)(nil),            // 9: homeport.mirror.FarWrite
+	(*FarBody)(nil),             // 10: homeport.mirror.FarBody
+	(*FarBodyReceipt)(nil),      // 11: homeport.mirror.FarBodyReceipt
+	(*FarAnswer)(nil),           // 12: homeport.mirror.FarAnswer
+	(*SeedQuestion)(nil),        // 13: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),          // 14: homeport.mirror.SeedAnswer
+	(*ownership.Account)(nil),   // 15: homeport.ownership.Account
+	(*shardpb.LossRecord)(nil),  // 16: homeport.shard.LossRecord
+	(*shardpb.Batch)(nil),       // 17: homeport.shard.Batch
+	(*homeportv1.Request)(nil),  // 18: homeport.v1.Request
+	(*homeportv1.Response)(nil), // 19: homeport.v1.Response
+	(*shardpb.Salvage)(nil),     // 20: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),        // 21: homeport.shard.Seed
 }
 var file_internal_core_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
-	1,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
-	2,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
-	14, // 2: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
-	3,  // 3: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
-	3,  // 4: homeport.mirror.Hello.received:type_name -> homeport.mirror.Mark
-	15, // 5: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	16, // 6: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	7,  // 7: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	6,  // 8: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
-	3,  // 9: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
-	3,  // 10: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
-	17, // 11: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
-	17, // 12: homeport.mirror.FarBody.request:type_name -> homeport.v1.Request
-	18, // 13: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
-	19, // 14: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	20, // 15: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
+	3,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
+	1,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
+	15, // 3: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
+	4,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
+	4,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.Mark
+	16, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	17, // 7: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	8,  // 8: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	7,  // 9: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
+	4,  // 10: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
+	4,  // 11: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
+	18, // 12: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
+	18, // 13: homeport.mirror.FarBody.request:type_name -> homeport.v1.Request
+	19, // 14: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
+	20, // 15: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	21, // 16: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_mirror_mirrorpb_mirror_proto_init() }
@@ -1139,7 +1217,7 @@ func file_internal_core_mirror_mirrorpb_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
