@@ -109,3 +109,17 @@ func TestNodesThatSlowDownTogetherKeepTheirShards(t *testing.T) {
 		}
 	})
 }
+
+// Its pulses still arrive, so its followers have no reason of their own to give it up.
+func TestALeaderWhoseEntriesDoNotArriveIsReplaced(t *testing.T) {
+	c := newSteadyCluster(t)
+	old, others := c.leaderOf(east, "east")
+	var stuck bool
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, _ []byte) {
+		stuck = from.Peer == old.peer && to.Site == machine.East && topic.Lane() == machine.LaneData
+	}
+	c.Blocked = func(_, _ machine.Peer) bool { return stuck }
+	c.eventually("a write", func() bool { return c.doAt(others[0], put("east", "a", "1", "key")).GetCommit() != nil })
+	c.heal()
+	c.eventually("the old leader leads again", func() bool { return len(old.core.Vitals().Led) == 1 })
+}

@@ -77,7 +77,7 @@ const (
 // Lane returns the lane that the topic travels on.
 func (t Topic) Lane() Lane {
 	switch t {
-	case TopicRaft, TopicMirror:
+	case TopicRaft, TopicRollCall, TopicMirror:
 		return LaneData
 	case TopicCall, TopicFarWrite, TopicFarView:
 		return LaneCalls

@@ -310,6 +310,11 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestASmallGroupSurvivesAPowerLossWhileItGrows"},
 	},
 	{
+		"follow a leader whose entries do not arrive",
+		[]edit{{"replica/rollcall.go", "p.clogged = true", "p.clogged = false"}},
+		catcher{"internal/core", "TestALeaderWhoseEntriesDoNotArriveIsReplaced"},
+	},
+	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},

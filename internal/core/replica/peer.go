@@ -33,6 +33,10 @@ type peer struct {
 	handicaps   map[GroupID]uint32
 	steadySince ticks // when it last came up, or stalled
 
+	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
+	unansweredSince ticks
+	clogged         bool
+
 	wantedUntil ticks
 	askedUntil  ticks
 
@@ -45,7 +49,7 @@ func (h *Host) Up(node string) bool {
 	return node == h.name || p != nil && p.up()
 }
 
-func (p *peer) up() bool { return p.heardAt != 0 && p.hearsUs }
+func (p *peer) up() bool { return p.heardAt != 0 && p.hearsUs && !p.clogged }
 
 // fit reports whether the peer could lead.
 func (p *peer) fit() bool { return p.up() && !p.stalled }
@@ -112,7 +116,7 @@ func (p *peer) pulse() {
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Resting: h.resting(), Farewell: h.closed}
 	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	if p.heardAt != 0 {
+	if p.heardAt != 0 && !p.clogged {
 		pulse.Hears = p.life
 	}
 	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
@@ -165,10 +169,20 @@ func (p *peer) reborn(life uint64) {
 	}
 }
 
-// update tells the groups if the peer has come up or gone down.
+// update notes the peer's latest pulse, or with zero that it has fallen silent.
 func (p *peer) update(heardAt ticks, hearsUs bool) {
+	p.change(func() {
+		p.heardAt, p.hearsUs = heardAt, hearsUs
+		if !hearsUs {
+			p.unansweredSince, p.clogged = 0, false
+		}
+	})
+}
+
+// change alters what is known of the peer, and tells the groups if it has come up or gone down.
+func (p *peer) change(alter func()) {
 	was := p.up()
-	p.heardAt, p.hearsUs = heardAt, hearsUs
+	alter()
 	if p.up() == was {
 		return
 	}

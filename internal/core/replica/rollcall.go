@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,19 +16,41 @@ import (
 // The argument is that of Raft's quorum read. A successor needs the votes of a majority, and a voter's
 // term rises with its vote. So if a majority is still in the leader's term after the question was
 // asked, nobody had succeeded it before then. That rests on no timeout and on no clock's rate.
+//
+// A roll call travels by the same connection as entries do, so it also shows when that one is stuck
+// while pulses still arrive by theirs. Such a peer counts as down, and is told so. Otherwise a leader
+// that can commit nothing would keep its followers for ever, and what it had proposed would take
+// effect whenever the connection recovered, long after the client had given up.
 
-// rollCallWait is how long an answer is of any use.
-const rollCallWait = time.Second
+// cloggedAfter is how long a peer may leave roll calls unanswered. It is long, since they queue behind entries.
+const cloggedAfter = 3 * second
 
 // CallRoll asks the followers of the groups that this node leads whether they still follow it.
 func (h *Host) CallRoll() {
-	asked := h.m.Now()
+	if h.closed {
+		return
+	}
 	for _, p := range h.peerList {
 		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) }
-		if !h.closed && p.up() && slices.ContainsFunc(h.sorted, follows) {
-			h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(rollCallWait), func(a *replicapb.RollAnswer) { p.answeredRoll(a, asked) })
+		if p.heardAt != 0 && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
+			p.callRoll()
 		}
 	}
+}
+
+func (p *peer) callRoll() {
+	h, asked := p.host, p.host.m.Now()
+	p.unansweredSince = cmp.Or(p.unansweredSince, h.now)
+	if !p.clogged && h.now-p.unansweredSince > cloggedAfter {
+		h.m.Log().Warn("a node sends pulses but does not answer where entries go; treating it as down", "peer", p.name)
+		p.change(func() { p.clogged = true })
+	}
+	h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(time.Duration(cloggedAfter)*tick), func(a *replicapb.RollAnswer) {
+		if a != nil && !h.closed {
+			p.change(func() { p.unansweredSince, p.clogged = 0, false })
+			p.answeredRoll(a, asked)
+		}
+	})
 }
 
 func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
@@ -41,7 +64,7 @@ func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer fun
 }
 
 func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
-	for i := range min(len(a.GetGroups()), len(a.GetTerms())) {
+	for i := range min(len(a.Groups), len(a.Terms)) {
 		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
 			f := g.follower(p.name)
 			f.followedAt = max(f.followedAt, asked)
