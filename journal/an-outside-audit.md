@@ -86,4 +86,4 @@ A far write has under a second whatever its size, because in a cut it must be an
 | Mend | |
 |---|---|
 | More time for a larger write | Breaks the promise of one second in a cut |
-| Send the body first, for as long as the link answers, and then a small order with the expiry | Keeps both. It needs a bounded store of bodies on the far side, and longer waits on the hops inside a region. Not built |
+| Send the body first, for as long as the link answers, and then a small order with the expiry | Keeps both. It needs a bounded store of bodies on the far side, and longer waits on the hops inside a region. [Built later](large-far-writes.md) |

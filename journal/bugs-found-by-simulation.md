@@ -146,8 +146,7 @@ disks: that word reached the copies and not the directory. Now it reaches both, 
   writes went to the ledger, and the epoch was raised past 4 when they met. Letting one side raise further only moves the fault to runs in which the other comes second. It was found
   by a sweep of only such faults, a few seconds apart; no ordinary seed has shown it, and the checker still calls it a violation.
 - The same sweep gave one false alarm, which we also left. After three rival takeovers the checker took a repeat for stale, though its write was in force again, because nothing had yet been written on top of it.
-- **A newcomer with the longest log can still stall an election,** by reasoning; no run has shown it. That takes a group of fewer than three voters; or a torn write that leaves the newcomer
-  two rosters that it does not know to be committed; or a leader that stays down, when only the others know that the promotion was committed. The last ends when that leader returns.
+- A newcomer with the longest log could stall an election in three more ways. Those were [mended later](interrupted-changes-of-members.md).
 - Old disks that lack only what never crossed the link look sound. No loss window is reported; the token says `lost`.
 - A ruler dies, and the other region takes over by `confirm_down` while it cannot reach the witness. If the ruler comes back
   first, the witness confirms it and both write (seeds 7995, 8837). To the ruler and the witness this looks exactly like the other region being dead, so the only mend is that

@@ -67,3 +67,17 @@ alternately, three times each. The figures are each run's slowest request, in ms
 With the connections open, the gain is lost in the noise. A write still waits out a stalled leader. And in the four quiet seconds before the faults, the slowest
 far write was 91, 84 and 91 ms before, but 147, 152 and 147 after. The logs of later runs show the likely reason: in both builds nodes shed shards while the data
 is loaded, and take them back in the first seconds after.
+
+## When probes cannot tell
+
+*2027-01-04.* A shard stayed stalled, with no alarm, if every node missed a different far node, or if a path lost only large packets. Stories showed both.
+
+| Option | |
+|---|---|
+| Pad the probes | A large packet that is lost stops its whole connection, which also carries the lease. By the entries' connection they would queue behind a drain, and move leaders for that |
+| Count the far leader for more | Mends only the first case |
+| **Watch the outcome: a leader under which a shard stalls takes a handicap for ten minutes** | Chosen; the others were not built |
+
+The objection to the first rule of this page was that a far shard with no leader is silent too. So far followers now answer a greeting by naming their
+leader, and only then does silence count. Both ends see a stall, and if both moved at once they could meet on the next bad pair, so East gives way after 6 s and West after 20.
+Once every replica has failed the handicaps are equal, leadership rests, and an alarm names the shards and the two nodes.

@@ -53,3 +53,13 @@ The command line and the console say *unknown*. The metric is `+Inf`, which pass
   that no copy has. Its only two complaints were about writes lost with their region's disks, which will never come. That is a loss, and tokens report it.
 
 `internal/core/lag_test.go` has each case. All but the last test there failed on the code before.
+
+## A roll call in place of a lease
+
+*2027-01-04.* A story showed the gap above: `TestALeaderThatIsCutOffAsItHandsOverBringsNoNews`. We first meant to end the 650 ms at a handover. But
+listing the ways in which a follower votes before its 750 ms are up gave three more: it restarts, it installs a snapshot, or it gets a late pulse that says
+that the leader does not hear it. Each needed a rule of its own, and the lease also tied lag to the time in which a dead leader is noticed.
+
+So there is no lease. A mark is dated when its maker last *knew* that it led, which is true whatever has happened since. A quorum read of each shard
+20 times a second would cost too much, so a node asks each peer one question for all its shards, 5 ms before each heartbeat (`replica/rollcall.go`).
+Lag reads 5 ms higher for it, or 55 ms if the answer takes longer than that. The quorum reads of idle shards are gone; we did not measure what that saves.

@@ -23,6 +23,7 @@
 // and elections follow from those (election.go). A group is looked after, once a tick, only while
 // it has something left to do (lead.go); an idle one costs nothing. Leadership goes to the first
 // node of the placement (handover.go), unless that is slow (speed.go) or handicapped (handicap.go).
+// A roll call (rollcall.go) tells a leader when it last certainly led.
 //
 // # Old and empty disks
 //
@@ -48,5 +49,6 @@
 //   - Only committed entries are applied, and a state and its applied index change together.
 //   - A message is meant for one life of a process. No other life acts on it.
 //   - A learner's copy comes whole from the present leader, so it holds no rival history.
+//   - A replica takes only committed entries until it knows that it is a voter (roster_change.go).
 //   - A group has at most one voter more than its placement, and changes by one member at a time.
 package replica

@@ -1,0 +1,41 @@
+# Interrupted changes of members
+
+*2027-01-04*
+
+**The problem.** A shard could be left without a leader if its leader was lost while a replica was being added.
+[The simulator](bugs-found-by-simulation.md#a-floor-that-no-candidate-could-reach) had found two such cases, each was mended by an exception in the
+comparing of logs, and three more were listed as narrow, by reasoning. Written as stories, all three failed at once. Thinking of their mirror image,
+a replica that is being *removed*, gave two more that nobody had listed. Those need only one machine to die.
+
+All five have one cause. A roster takes effect at each replica when it hears of the commit, so for a moment they disagree about who votes.
+One that does not think itself a voter never campaigns, and if its log is the longest it blocks all who do.
+
+| Option | |
+|---|---|
+| More exceptions to the floor | It does nothing where nobody has restarted, and with two voters it could lose a write |
+| Let the newcomer campaign | Raft would run on a roster that may yet be overwritten |
+| Let a voter fetch the newcomer's log | Safe, we think, but a second way for entries to travel |
+| **A replica takes only committed entries until it knows that it votes** | Chosen. Its log is then never the longest, and the earlier exception was deleted. It costs a few entries sent twice |
+
+Only the last was built. Removal needed two more rules: a replica learns from any peer's report that a roster in its log is committed, and one
+that was removed erases itself only when most voters know. `replica/roster_change.go` has all three, and its test has the stories.
+
+## A leader that was long gone
+
+Seed 2012825, on `aaf5576`: a replica was dropped from its group while it followed `east-2`. That node handed over, and stayed up. When the group wanted
+the replica back, the new leader offered it a snapshot, which it refused for `east-2`'s sake, for ever. Idle groups send nothing, so nothing ever
+contradicted it. Heartbeats for idle groups would mend that, at a cost for every shard. Instead a replica that refuses a snapshot or a vote
+for its leader's sake now asks that leader whether it still leads.
+
+## A leader that could commit nothing
+
+A change of timing made `TestAnOrderThatIsHeldUpInItsRegionIsNotCarriedOutLater` fail: a takeover was carried out 15 s after it had been answered `unknown`.
+It holds up whichever connections are used within 5 ms, so what it tested depended on timing. With the one for entries stuck and pulses
+still arriving, a leader kept its followers however long it committed nothing. [Roll calls](lag-as-a-proof.md#a-roll-call-in-place-of-a-lease) now go by
+that connection, and a peer that leaves them unanswered for 3 s counts as down.
+
+## A payload that passed for a record
+
+Segments of the log are written over, and their checksums were seeded with the segment's number. A test filled a document with records for a later
+segment, and a restart replayed one. Each segment now has a random salt in its first record. Zeroing a file before its reuse would do too, but would
+double what the log writes.
