@@ -29,13 +29,13 @@ func TestAForgedTokenNeverWaits(t *testing.T) {
 		want   pb.Code
 	}{
 		{east, ahead, pb.Code_CODE_INVALID}, {west, ahead, pb.Code_CODE_INVALID},
-		{east, ofNoKey, pb.Code_CODE_LOST}, {west, ofNoKey, pb.Code_CODE_NOT_CAUGHT_UP},
+		{east, ofNoKey, pb.Code_CODE_LOST}, {west, ofNoKey, pb.Code_CODE_LOST},
 	} {
 		for range c.nodes[try.region] {
 			read, sent := get("acme", "a", try.token), c.Now()
 			read.GetGet().WaitMs = uint32(limits.LongestWait.Milliseconds())
 			c.expect(try.want, try.region, read)
-			equal(c, "that it waited", c.Now()-sent > 100*time.Millisecond, false)
+			equal(c, "that it took more than a round trip", c.Now()-sent > 100*time.Millisecond, false)
 		}
 	}
 
@@ -75,4 +75,5 @@ func TestATokenWhoseKeyWasLostIsLostAndNotInvalid(t *testing.T) {
 	c.converge()
 	c.create("acme", east)
 	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", token))
+	c.expect(pb.Code_CODE_LOST, west, get("acme", "a", token))
 }

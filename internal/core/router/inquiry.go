@@ -16,7 +16,7 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 	if !strange {
 		return
 	}
-	probe := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
+	probe := probeOf(request)
 	heed := func(response *pb.Response) {
 		if response.GetError().GetCode() == pb.Code_CODE_LOST {
 			r.respond(j, response)
@@ -35,4 +35,28 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 		q := &routerpb.Question{Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe}}
 		r.line.Ask(leader, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
 	}
+}
+
+// inquireKeyless answers, at the leader, a read whose token is of no key that the shard has. The
+// token's own region has every key of its log, once the peer shard agrees with that log. A token that
+// fits none was lost with the disks that held its key, or is forged and named no write to begin with.
+func (r *Router) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
+	switch origin, strange := s.StrangeToken(j.GetRequest()); {
+	case origin != r.region:
+		r.askFar(probeOf(j.GetRequest()), func(response *pb.Response) {
+			if response.GetError().GetCode() != pb.Code_CODE_LOST {
+				response = notYet
+			}
+			r.respond(j, response)
+		})
+	case strange && r.Mirror.Linked(s.ID):
+		r.refuse(j, shard.LostToken())
+	default:
+		r.respond(j, notYet)
+	}
+}
+
+// probeOf returns a read that asks only what became of another read's token.
+func probeOf(request *pb.Request) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
 }

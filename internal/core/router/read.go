@@ -67,8 +67,8 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 		if !j.answered() {
 			r.inquire(j, s)
 		}
-	case answer == shard.Keyless && r.Mirror.Linked(s.ID):
-		r.refuse(j, shard.LostToken())
+	case answer == shard.Keyless:
+		r.inquireKeyless(j, s, response)
 	case answer == shard.Provisional && r.unconfirmed():
 		r.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
 			r.region.Name(), r.region.Other().Name()))

@@ -110,12 +110,10 @@ func (r *reading) weighAwaited(origin pb.Region, authenticity ownership.Authenti
 	switch {
 	case authenticity == ownership.Genuine || len(r.view.Log(origin).Spans) == 0:
 		return Early
-	case !r.view.leading:
-		return Doubtful
-	case origin == r.view.Region:
+	case r.view.leading:
 		return Keyless
 	default:
-		return Final
+		return Doubtful
 	}
 }
 

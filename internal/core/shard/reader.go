@@ -17,8 +17,7 @@ const (
 	// Provisional is for the client only under a lease: it rests on a takeover that the other region has
 	// not accepted, and may have overridden. From a follower it is Doubtful too.
 	Provisional
-	// Keyless is the leader's answer to a token that claims this region's log and none of its keys. If the
-	// peer shard agrees with that log, the token's write was lost with the disks that held its key.
+	// Keyless is like Early, but the token was made with no key that the leader has, so the read may not wait.
 	Keyless
 	// Unfit is a refusal; another copy, or this one later, may do better.
 	Unfit
