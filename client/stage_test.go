@@ -57,6 +57,7 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 }
 
 func (a *actor) Ready() bool                                { return true }
+func (a *actor) Avoided() bool                              { return false }
 func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
 
 func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {

@@ -58,6 +58,8 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P4 | take a replaced leader's heartbeat for news | core: `TestALeaderThatWakesFromAPauseBringsNoNews` |  |
 | P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
+| P6 | answer the other region's read without owning the tenant | core: `TestOnlyTheOwnerAnswersAReadThatIsPassedOn` | later |
+| P6 | pass a first read on to any follower | core: `TestAReadThatIsPassedOnShowsNoLessThanBefore` | later |
 | P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |
 
 ## What the tests missed

@@ -123,6 +123,9 @@ func (c *Core) Submit(actor string, requests []*pb.Request, reply func(*pb.Respo
 // Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.
 func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready() }
 
+// Avoided reports whether clients would do better in the other region. Safe from any goroutine.
+func (c *Core) Avoided() bool { return c.router.Avoided() }
+
 // Pressure says how the node's disk is coping. Safe from any goroutine.
 func (c *Core) Pressure() replica.Pressure { return c.host.Pressure() }
 

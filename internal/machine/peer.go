@@ -61,6 +61,7 @@ const (
 	TopicMarks      Topic = 14 // what a shard's copies know of its lag
 	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
 	TopicFarBody    Topic = 16 // the requests of large far writes, ahead of their orders
+	TopicFarRead    Topic = 20 // reads passed on over the link
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -71,6 +72,7 @@ const (
 	LaneControl Lane = iota
 	LaneData
 	LaneCalls
+	LaneReads
 	LaneBulk
 )
 
@@ -81,6 +83,8 @@ func (t Topic) Lane() Lane {
 		return LaneData
 	case TopicCall, TopicFarWrite, TopicFarView:
 		return LaneCalls
+	case TopicFarRead:
+		return LaneReads
 	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas:
 		return LaneBulk
 	default:
@@ -93,7 +97,7 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
-	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicSeed:
+	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicFarRead, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:
 		return from == to

@@ -39,7 +39,7 @@ func (g *gauges) Describe(chan<- *prometheus.Desc) {}
 
 func (g *gauges) Collect(metrics chan<- prometheus.Metric) {
 	out := sink(metrics)
-	out.gauge(readyMetric, readyHelp, truth(g.core.Ready()))
+	out.gauge(readyMetric, readyHelp, truth(g.core.Ready() && !g.core.Avoided()))
 	vitals, status := g.ask()
 	if vitals != nil {
 		out.node(vitals)
@@ -110,16 +110,18 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
-	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", lag(status.Link))
+	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", seconds(status.Link.GetLagSeconds()))
+	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.", truth(status.CatchingUp))
+	s.gauge("homeport_region_catch_up_seconds", "An estimate of the time until lag is normal; +Inf if there is none.", seconds(status.Link.GetCatchUpSeconds()))
 	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
 }
 
-// lag is infinite when unknown, which passes every threshold and leaves a gap in a graph.
-func lag(link *pb.Link) float64 {
-	if link.GetLagUnknown() {
+// seconds makes an unknown time infinite, which passes every threshold and leaves a gap in a graph.
+func seconds(reported float64) float64 {
+	if !pb.LagKnown(reported) {
 		return math.Inf(1)
 	}
-	return link.GetLagSeconds()
+	return reported
 }
 
 func (s sink) node(v *core.Vitals) {

@@ -1298,7 +1298,9 @@ type StatusResponse struct {
 	// Members that did not report. Unlike the list of nodes, this needs no directory leader.
 	NodesSilent []string `protobuf:"bytes,16,rep,name=nodes_silent,json=nodesSilent,proto3" json:"nodes_silent,omitempty"`
 	// Possible losses that no operator has cleared.
-	LossesOpen    uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
+	LossesOpen uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
+	// The region is back from an outage, and some shard is still behind the other region. Link says for how much longer.
+	CatchingUp    bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1454,13 @@ func (x *StatusResponse) GetLossesOpen() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1459,9 +1468,11 @@ type Link struct {
 	LagSeconds    float64 `protobuf:"fixed64,2,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	BacklogEvents uint64  `protobuf:"varint,3,opt,name=backlog_events,json=backlogEvents,proto3" json:"backlog_events,omitempty"`
 	// Nothing is known of some shard's lag, so lag_seconds is 1,000,000,000: longer than any cluster has run.
-	LagUnknown    bool `protobuf:"varint,4,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagUnknown bool `protobuf:"varint,4,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
+	// An estimate of the time until lag is normal: 0 if it is, and 1,000,000,000 while the backlog is not seen to shrink.
+	CatchUpSeconds float64 `protobuf:"fixed64,5,opt,name=catch_up_seconds,json=catchUpSeconds,proto3" json:"catch_up_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -1522,6 +1533,13 @@ func (x *Link) GetLagUnknown() bool {
 	return false
 }
 
+func (x *Link) GetCatchUpSeconds() float64 {
+	if x != nil {
+		return x.CatchUpSeconds
+	}
+	return 0
+}
+
 // ShardStatus is a shard as its leader sees it.
 type ShardStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,8 +1569,11 @@ type ShardStatus struct {
 	// How long it has been catching up, under any leader. The pace rises so that this ends within 250 s.
 	DrainingSeconds float64 `protobuf:"fixed64,17,opt,name=draining_seconds,json=drainingSeconds,proto3" json:"draining_seconds,omitempty"`
 	LossesOpen      uint64  `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in StatusResponse and Link. The estimate is for all the shards that share this one's leader.
+	CatchingUp     bool    `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchUpSeconds float64 `protobuf:"fixed64,21,opt,name=catch_up_seconds,json=catchUpSeconds,proto3" json:"catch_up_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1707,6 +1728,20 @@ func (x *ShardStatus) GetDrainingSeconds() float64 {
 func (x *ShardStatus) GetLossesOpen() uint64 {
 	if x != nil {
 		return x.LossesOpen
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *ShardStatus) GetCatchUpSeconds() float64 {
+	if x != nil {
+		return x.CatchUpSeconds
 	}
 	return 0
 }
@@ -3311,7 +3346,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe6\x04\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x87\x05\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3332,14 +3367,17 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\ftenants_away\x18\x0f \x01(\x04R\vtenantsAway\x12!\n" +
 	"\fnodes_silent\x18\x10 \x03(\tR\vnodesSilent\x12\x1f\n" +
 	"\vlosses_open\x18\x1e \x01(\x04R\n" +
-	"lossesOpen\"\x7f\n" +
+	"lossesOpen\x12\x1f\n" +
+	"\vcatching_up\x18\x14 \x01(\bR\n" +
+	"catchingUp\"\xa9\x01\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
 	"lagSeconds\x12%\n" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
-	"lagUnknown\"\xb7\x04\n" +
+	"lagUnknown\x12(\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x82\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3361,7 +3399,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05ruler\x18\x10 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12)\n" +
 	"\x10draining_seconds\x18\x11 \x01(\x01R\x0fdrainingSeconds\x12\x1f\n" +
 	"\vlosses_open\x18\x1e \x01(\x04R\n" +
-	"lossesOpen\"\xef\x01\n" +
+	"lossesOpen\x12\x1f\n" +
+	"\vcatching_up\x18\x14 \x01(\bR\n" +
+	"catchingUp\x12(\n" +
+	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

@@ -620,6 +620,8 @@ type Response struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Set on a read that was served without the region's lease.
 	Unconfirmed bool `protobuf:"varint,14,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Set on a read that the region could not answer, and passed on to this one, which owns the tenant.
+	AnsweredBy Region `protobuf:"varint,13,opt,name=answered_by,json=answeredBy,proto3,enum=homeport.v1.Region" json:"answered_by,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Error
@@ -691,6 +693,13 @@ func (x *Response) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Response) GetAnsweredBy() Region {
+	if x != nil {
+		return x.AnsweredBy
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -1081,10 +1090,12 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x10list_credentials\x184 \x01(\v2#.homeport.v1.ListCredentialsRequestH\x00R\x0flistCredentials\x12>\n" +
 	"\n" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAuditB\x06\n" +
-	"\x04body\"\x83\v\n" +
+	"\x04body\"\xb9\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
-	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x12*\n" +
+	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
+	"\vanswered_by\x18\r \x01(\x0e2\x13.homeport.v1.RegionR\n" +
+	"answeredBy\x12*\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.homeport.v1.ErrorH\x00R\x05error\x125\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.homeport.v1.CommitResponseH\x00R\x06commit\x12,\n" +
 	"\x03get\x18\x03 \x01(\v2\x18.homeport.v1.GetResponseH\x00R\x03get\x12/\n" +
@@ -1166,28 +1177,29 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*RevokeCredentialRequest)(nil), // 28: homeport.v1.RevokeCredentialRequest
 	(*ListCredentialsRequest)(nil),  // 29: homeport.v1.ListCredentialsRequest
 	(*ListAuditRequest)(nil),        // 30: homeport.v1.ListAuditRequest
-	(*Error)(nil),                   // 31: homeport.v1.Error
-	(*CommitResponse)(nil),          // 32: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 33: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 34: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 35: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 36: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 37: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 38: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 39: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 40: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 41: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 42: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 43: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 44: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 45: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 46: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 47: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 48: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 49: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 50: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 51: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 52: homeport.v1.ListAuditResponse
+	(Region)(0),                     // 31: homeport.v1.Region
+	(*Error)(nil),                   // 32: homeport.v1.Error
+	(*CommitResponse)(nil),          // 33: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 34: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 35: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 36: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 37: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 38: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 39: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 40: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 41: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 42: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 43: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 44: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 45: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 46: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 47: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 48: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 49: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 50: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 51: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 52: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 53: homeport.v1.ListAuditResponse
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1219,49 +1231,50 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	28, // 26: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
 	29, // 27: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
 	30, // 28: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	31, // 29: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	32, // 30: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	33, // 31: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	34, // 32: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	35, // 33: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	36, // 34: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	37, // 35: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	38, // 36: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	39, // 37: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	40, // 38: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	41, // 39: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	42, // 40: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	43, // 41: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	44, // 42: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	45, // 43: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	46, // 44: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	47, // 45: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	48, // 46: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	49, // 47: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	50, // 48: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	51, // 49: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	52, // 50: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	7,  // 51: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 52: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 53: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 54: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 55: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	11, // 56: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	10, // 57: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 58: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	35, // 59: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	36, // 60: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	32, // 61: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	33, // 62: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	34, // 63: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	39, // 64: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	38, // 65: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 66: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	59, // [59:67] is the sub-list for method output_type
-	51, // [51:59] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	31, // 29: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	32, // 30: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	33, // 31: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	34, // 32: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	35, // 33: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	36, // 34: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	37, // 35: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	38, // 36: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	39, // 37: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	40, // 38: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	41, // 39: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	42, // 40: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	43, // 41: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	44, // 42: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	45, // 43: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	46, // 44: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	47, // 45: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	48, // 46: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	49, // 47: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	50, // 48: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	51, // 49: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	52, // 50: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	53, // 51: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	7,  // 52: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	8,  // 53: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	4,  // 54: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	5,  // 55: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	6,  // 56: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	11, // 57: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	10, // 58: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 59: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	36, // 60: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	37, // 61: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	33, // 62: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	34, // 63: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	35, // 64: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	40, // 65: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	39, // 66: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 67: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	60, // [60:68] is the sub-list for method output_type
+	52, // [52:60] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }

@@ -336,6 +336,7 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.Id = m.Id
 	r.Unconfirmed = m.Unconfirmed
+	r.AnsweredBy = m.AnsweredBy
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isResponse_Body }).CloneVT()
 	}
@@ -1449,6 +1450,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.AnsweredBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredBy))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -2463,6 +2469,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.AnsweredBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredBy))
 	}
 	if m.Unconfirmed {
 		n += 2
@@ -4440,6 +4449,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Response_Resolved{Resolved: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredBy", wireType)
+			}
+			m.AnsweredBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredBy |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
@@ -6799,6 +6827,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Response_Resolved{Resolved: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredBy", wireType)
+			}
+			m.AnsweredBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredBy |= Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)

@@ -315,6 +315,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALeaderWhoseEntriesDoNotArriveIsReplaced"},
 	},
 	{
+		"answer the other region's read without owning the tenant",
+		[]edit{{"router/remoteread.go", "return owner == r.region &&", "return owner.Valid() &&"}},
+		catcher{"internal/core", "TestOnlyTheOwnerAnswersAReadThatIsPassedOn"},
+	},
+	{
+		"pass a first read on to any follower",
+		[]edit{{"router/remoteread.go", "q.Latest = q.Floor == 0 || j.remoteHops > 0", "q.Latest = j.remoteHops > 0"}},
+		catcher{"internal/core", "TestAReadThatIsPassedOnShowsNoLessThanBefore"},
+	},
+	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},

@@ -25,6 +25,8 @@ type marks struct {
 	shard *shard.Shard
 	// received is of the twin's log. delivered is of the outbox, for a twin that comes back knowing nothing.
 	received, delivered trail
+	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).
+	returning bool
 }
 
 func (k *marks) receive(m mark) { k.received.add(m, k.shard.Account().Inbox) }

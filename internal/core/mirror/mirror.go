@@ -69,6 +69,7 @@ type Mirror struct {
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[replica.GroupID]machine.Instant
 	bodies      bodies
+	forecast    forecast
 	pulsed      machine.Instant
 	far         *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
 	uploads     *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
@@ -149,6 +150,7 @@ func (mr *Mirror) pulse() {
 		owed += s.owed(elapsed)
 	}
 	mr.admission.Spare.Owe(owed)
+	mr.followCatchUp(now)
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
 }
 
@@ -162,6 +164,8 @@ func (mr *Mirror) Linked(id uint32) bool {
 func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report, a := sh.Report(), sh.Account()
 	report.LagSeconds = mr.copies[sh.ID].lag(mr.m.Now()).Seconds()
+	report.CatchingUp = mr.copies[sh.ID].catchingUp()
+	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
 		report.Linked = s.heardWithin(lostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)

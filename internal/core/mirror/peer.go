@@ -33,6 +33,9 @@ type peer struct {
 	used            machine.Instant
 	// reachedAt is when the latest probe that it has answered was sent.
 	reachedAt machine.Instant
+	heard     machine.Instant
+	// catchingUp is what the node last said of itself.
+	catchingUp bool
 }
 
 func (mr *Mirror) peer(address machine.Peer) *peer {
@@ -120,6 +123,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	p, now := mr.peer(from.Peer), mr.m.Now()
 	p.name = from.Name
 	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
+	p.heard = now
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
 	if e.YourLife == mr.m.Self().Life {

@@ -69,7 +69,9 @@ func (mr *Mirror) probe() {
 	}
 }
 
-func (p *peer) probe() { p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true}) }
+func (p *peer) probe() {
+	p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true, CatchingUp: p.mirror.CatchingUp()})
+}
 
 // reached reports whether the peer has answered a recent probe.
 func (p *peer) reached() bool {
@@ -78,8 +80,11 @@ func (p *peer) reached() bool {
 
 // hearProbe answers a probe, or notes an answer. One that TCP has held back counts from when it was asked for.
 func (p *peer) hearProbe(e *mirrorpb.Envelope) {
+	if e.Probe || e.Probed != 0 {
+		p.catchingUp = e.CatchingUp
+	}
 	if e.Probe {
-		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock})
+		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock, CatchingUp: p.mirror.CatchingUp()})
 	}
 	if e.Probed != 0 && e.YourLife == p.mirror.m.Self().Life {
 		p.reachedAt = max(p.reachedAt, machine.Instant(e.Probed))

@@ -40,7 +40,8 @@ type job struct {
 
 	// farEpoch is the tenant's epoch in the region that forwarded the write.
 	farEpoch uint64
-	hops     int
+	// hops counts the attempts in this region, and remoteHops those of a read in the other.
+	hops, remoteHops int
 	// confirmed is the index that a quorum read for another node found applied.
 	confirmed uint64
 	// fallback is the answer if time runs out.

@@ -31,7 +31,7 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	if j.out = j.changes(); j.out {
 		r.askInTime(to, j.Question, deadline, passed)
 	} else {
-		j.PatienceMs = uint32(deadline.Sub(now).Milliseconds())
+		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
 		r.line.Ask(to, j.Question, deadline, passed)
 	}
 }
@@ -57,6 +57,9 @@ func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	}
 	if a.GetFloor() != 0 && !j.changes() {
 		r.floors[j.Group] = a.Floor // even a lower one: a group that forms anew counts from the start
+	}
+	if a.GetRemoteFloor() != 0 && !j.changes() {
+		r.remote.floors[j.Group] = a.RemoteFloor
 	}
 	j.uncertain = j.uncertain || j.out && a == nil
 	j.out = false

@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,7 +16,7 @@ func (r *Router) read(j *job) {
 		j.Floor = r.floors[j.Group]
 		j.Latest = j.Latest || j.Floor == 0
 		r.pass(j, nil, errNotHere(j))
-	case j.source == nearNode && (j.Latest || s.AppliedIndex() < j.Floor):
+	case j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
 		s.Barrier(func(err error) {
 			switch {
 			case j.answered():
@@ -23,11 +24,11 @@ func (r *Router) read(j *job) {
 				r.decline(j, errNotHere(j))
 			default:
 				j.confirmed = s.AppliedIndex()
-				r.readAll(s, []*job{j})
+				r.readHere(j, s)
 			}
 		})
 	default:
-		r.readAll(s, []*job{j})
+		r.readHere(j, s)
 	}
 }
 
@@ -35,105 +36,97 @@ func errNotHere(j *job) *pb.Response {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d has no leader or no copy that answers just now; try again", j.Group).Response()
 }
 
-// readAll reads for some jobs, off the loop.
-func (r *Router) readAll(s *shard.Shard, jobs []*job) {
-	type reading struct {
-		request  *pb.Request
-		response *pb.Response
-		answer   shard.Answer
+// readsPerWorker is how many reads go off the loop together. Handing work over costs more than a read
+// from memory does, but reads from a disk should overlap.
+const readsPerWorker = 32
+
+// reading is one look at a local replica for a job.
+type reading struct {
+	job      *job
+	shard    *shard.Shard
+	request  *pb.Request
+	response *pb.Response
+	answer   shard.Answer
+}
+
+// readHere reads for a job off the loop, together with the others of this turn.
+func (r *Router) readHere(j *job, s *shard.Shard) {
+	if j.source == farRegion && !r.speaksFor(j.GetRequest().Tenant(), s) {
+		// A follower may only be behind, so the asker gives up on the leader's word alone.
+		r.finish(j, &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0})
+		return
 	}
-	readings := make([]reading, len(jobs))
-	for i, j := range jobs {
-		readings[i].request = j.GetRequest()
+	if len(r.unread) == 0 {
+		r.m.Soon(r.readAll)
 	}
-	r.m.Go(func() {
-		for i := range readings {
-			readings[i].response, readings[i].answer = s.Read(readings[i].request)
-		}
-	}, func() {
-		for i, j := range jobs {
-			if !j.answered() {
-				r.consider(j, s, readings[i].response, readings[i].answer)
+	r.unread = append(r.unread, reading{job: j, shard: s, request: j.GetRequest()})
+}
+
+func (r *Router) readAll() {
+	for readings := range slices.Chunk(r.unread, readsPerWorker) {
+		r.m.Go(func() {
+			for i := range readings {
+				read := &readings[i]
+				read.response, read.answer = read.shard.Read(read.request)
 			}
-		}
-	})
+		}, func() {
+			for _, read := range readings {
+				if !read.job.answered() {
+					r.consider(read.job, read.shard, read.response, read.answer)
+				}
+			}
+		})
+	}
+	r.unread = nil
 }
 
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
 	case answer == shard.Early:
-		r.await(j, s, response)
-		if !j.answered() {
-			r.inquire(j, s)
-		}
+		r.considerEarly(j, s, response)
 	case answer == shard.Keyless:
 		r.inquireKeyless(j, s, response)
 	case answer == shard.Provisional && r.unconfirmed():
 		r.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
 			r.region.Name(), r.region.Other().Name()))
+	case j.source == farRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
+		r.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.pass(j, s, response)
-	case answer != shard.Unfit:
+	case answer == shard.Unfit:
+		r.considerUnfit(j, s, response)
+	default:
 		r.respond(j, response)
-	case !s.Status().Ready:
+	}
+}
+
+// considerUnfit finds another way for a read that the local replica refuses.
+func (r *Router) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
+	switch ready := s.Status().Ready; {
+	case (ready || s.Status().Leader == "") && r.passRemote(j, refusal):
+	case !ready:
 		// A restarted node never shows less than before, and another follower may be behind that.
 		j.Latest = true
-		r.pass(j, s, response)
+		r.pass(j, s, refusal)
 	case s.Account().Readable() || r.soonConfirmed(s):
-		r.later(j, response.GetError())
+		r.readAgain(j, refusal)
 	default:
-		r.respond(j, response) // no other copy knows better
+		r.respond(j, refusal) // no other copy knows better
 	}
+}
+
+// readAgain looks again once the read's age has doubled. At a fixed pause, a read that fails would be
+// made two hundred times, and a region that refused its reads would have no time left to catch up.
+func (r *Router) readAgain(j *job, refusal *pb.Response) {
+	now := r.m.Now()
+	j.fallback = refusal
+	j.hops++
+	r.deadlines.At(now.Add(max(now.Sub(j.began), retryPause)), func() { r.advance(j) })
 }
 
 // soonConfirmed reports whether a shard is only waiting for a word that is on its way.
 func (r *Router) soonConfirmed(s *shard.Shard) bool {
 	standing := r.Lease.Standing()
 	return s.Account().Waiting && standing.Deposed != r.region && (standing.LinkUp || standing.Term == 0)
-}
-
-// parked is a read that came early.
-type parked struct {
-	*job
-	awaited shard.Awaited
-}
-
-// await parks a read until its entry is applied, or its wait is over.
-func (r *Router) await(j *job, s *shard.Shard, response *pb.Response) {
-	until := j.began.Add(tokenWait(j.GetRequest()))
-	if r.m.Now() >= until {
-		r.respond(j, response)
-		return
-	}
-	j.fallback = response
-	awaited := shard.AwaitedBy(j.GetRequest())
-	r.early[s.ID] = append(r.early[s.ID], parked{j, awaited})
-	r.deadlines.At(until, func() {
-		if !j.answered() {
-			r.early[s.ID] = slices.DeleteFunc(r.early[s.ID], func(p parked) bool { return p.job == j })
-			r.expire(j)
-		}
-	})
-	if !s.Awaits(awaited) { // it arrived while the read was off the loop
-		r.wake(s)
-	}
-}
-
-func (r *Router) wake(s *shard.Shard) {
-	waiting := r.early[s.ID]
-	if len(waiting) == 0 {
-		return
-	}
-	var ready []*job
-	r.early[s.ID] = slices.DeleteFunc(waiting, func(p parked) bool {
-		if !p.answered() && !s.Awaits(p.awaited) {
-			ready = append(ready, p.job)
-			return true
-		}
-		return p.answered()
-	})
-	if len(ready) > 0 {
-		r.readAll(s, ready)
-	}
 }

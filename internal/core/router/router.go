@@ -1,5 +1,5 @@
 // Package router takes each request to where it is served: a read to any copy of its shard, a write
-// to the shard's leader and from there perhaps over the link, an operator's order to the directory's
+// to the shard's leader, either of them perhaps over the link, an operator's order to the directory's
 // leader, and a question about the whole region to every shard.
 //
 // It is also the only place where a write is acknowledged, and so where the lease is checked.
@@ -50,13 +50,16 @@ type Router struct {
 	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
 	leaders   []string                      // by shard, as its copy here last knew
 	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
-	early     map[uint32][]parked           // reads that wait for an entry, by shard
+	early     map[uint32][]*parked          // reads that wait for an entry, by shard
 	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	clocks    map[machine.Peer]*machine.PeerClock
 	deadlines *machine.Deadlines
 	surveying surveying
 	farView   farView
+	remote    remoteReads
+	unread    []reading // to go off the loop together
+	advice    advice
 	library   packing.Library
 }
 
@@ -65,11 +68,13 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r := &Router{
 		Parts: parts, m: m, region: m.Self().Site.Region(),
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
-		early: map[uint32][]parked{}, deadlines: machine.NewDeadlines(m),
+		early: map[uint32][]*parked{}, deadlines: machine.NewDeadlines(m),
 	}
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
+	r.remote = remoteReads{line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
+	machine.Every(m, advicePeriod, r.reviewAdvice)
 	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
 	return r
 }
@@ -136,7 +141,7 @@ func (r *Router) routes() *pb.Response {
 	if atlas == nil {
 		return errStarting().Response()
 	}
-	routes := &pb.RoutesResponse{Region: r.region, CatchingUp: r.catchingUp()}
+	routes := &pb.RoutesResponse{Region: r.region, CatchingUp: r.Avoided() || r.Lease.Standing().Deposed == r.region}
 	for _, m := range atlas.Members {
 		routes.Nodes = append(routes.Nodes, &pb.RouteNode{Name: m.Name, Grpc: m.GRPC, Http: m.HTTP, Down: m.Down})
 	}
@@ -148,16 +153,6 @@ func (r *Router) routes() *pb.Response {
 		routes.Shards = append(routes.Shards, route)
 	}
 	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.unconfirmed()}
-}
-
-// catchingUp reports whether a replica here withholds records that the other region can be asked for.
-func (r *Router) catchingUp() bool {
-	for s := range r.Copies {
-		if a := s.Account(); a.Regaining() || a.CatchingUp() {
-			return r.Lease.Standing().LinkUp
-		}
-	}
-	return false
 }
 
 func errStarting() *pb.Error {

@@ -58,6 +58,8 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.StrandedOpen += report.StrandedOpen
 	status.LossesOpen += report.LossesOpen
 	status.Link.BacklogEvents += report.BacklogEvents
+	status.Link.CatchUpSeconds = max(status.Link.CatchUpSeconds, report.CatchUpSeconds)
+	status.CatchingUp = status.CatchingUp || report.CatchingUp
 	if report.Alarm != "" {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
 	}

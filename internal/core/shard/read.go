@@ -50,7 +50,11 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	if t != nil {
 		reached = t.behind.Load()
 	}
-	if e := r.regaining(reached.owner); e != nil {
+	owner := reached.owner
+	if r.view.CatchingUp() {
+		owner = r.view.Region.Other() // the takeover that says so is still on its way
+	}
+	if e := r.regaining(owner); e != nil {
 		return nil, nil, e
 	}
 	if !reached.exists() {

@@ -25,11 +25,12 @@ var topicNames = [...]string{
 	machine.TopicMarks:      "marks",
 	machine.TopicRollCall:   "roll_call",
 	machine.TopicFarBody:    "far_body",
+	machine.TopicFarRead:    "far_read",
 }
 
 // known folds the topics of later versions into one, to bound the labels.
 func known(topic machine.Topic) machine.Topic {
-	if int(topic) >= len(topicNames) {
+	if int(topic) >= len(topicNames) || topicNames[topic] == "" {
 		return 0
 	}
 	return topic

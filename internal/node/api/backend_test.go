@@ -29,7 +29,8 @@ type script struct {
 	revoked   atomic.Bool
 }
 
-func (s *script) Ready() bool { return true }
+func (s *script) Ready() bool   { return true }
+func (s *script) Avoided() bool { return false }
 
 func (s *script) Credential(hash auth.Hash) (*pb.Credential, bool) {
 	if hash != auth.HashOf(tenantToken) || s.revoked.Load() {

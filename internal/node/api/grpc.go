@@ -124,6 +124,9 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			return nil, statusOf(refusal)
 		}
 		s.call(ctx, caller, request, func(response *pb.Response) {
+			if response.AnsweredBy.Valid() {
+				_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-answered-by", response.AnsweredBy.Name())) // As below.
+			}
 			if response.Unconfirmed {
 				_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-unconfirmed", "true")) // Fails only if the caller has left.
 			}

@@ -51,4 +51,6 @@ func (s overHTTP) CountRefusal(request *pb.Request, refusal *pb.Error) {
 	s.meter.tallyOf(request).count(refusal.Code)
 }
 
-func (s overHTTP) Ready() bool { return s.config.Backend.Ready() && s.draining.Err() == nil }
+func (s overHTTP) Ready() bool {
+	return s.config.Backend.Ready() && !s.config.Backend.Avoided() && s.draining.Err() == nil
+}

@@ -38,6 +38,8 @@ type Backend interface {
 	auth.Directory
 	// Ready reports whether the node has caught up since it started.
 	Ready() bool
+	// Avoided reports whether clients would do better in the other region.
+	Avoided() bool
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
 	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))

@@ -35,8 +35,10 @@ type Envelope struct {
 	Hellos    []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
 	Beats     []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
 	// The sender wants an answer, which has this envelope's clock as probed.
-	Probe         bool        `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
-	Probed        int64       `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	Probe  bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probed int64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	// With a probe or its answer: some replica on the sender is catching up after an outage.
+	CatchingUp    bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	Referrals     []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,6 +121,13 @@ func (x *Envelope) GetProbed() int64 {
 		return x.Probed
 	}
 	return 0
+}
+
+func (x *Envelope) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
 }
 
 func (x *Envelope) GetReferrals() []*Referral {
@@ -1062,7 +1071,7 @@ var File_internal_core_mirror_mirrorpb_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa0\x02\n" +
+	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xc1\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1071,7 +1080,9 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\x127\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\x12\x1f\n" +
+	"\vcatching_up\x18\b \x01(\bR\n" +
+	"catchingUp\x127\n" +
 	"\treferrals\x18\n" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +

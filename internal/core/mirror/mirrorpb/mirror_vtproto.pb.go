@@ -34,6 +34,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.YourLife = m.YourLife
 	r.Probe = m.Probe
 	r.Probed = m.Probed
+	r.CatchingUp = m.CatchingUp
 	if rhs := m.Hellos; rhs != nil {
 		tmpContainer := make([]*Hello, len(rhs))
 		for k, v := range rhs {
@@ -443,6 +444,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x52
 		}
+	}
+	if m.CatchingUp {
+		i--
+		if m.CatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Probed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probed))
@@ -1465,6 +1476,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Probed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Probed))
 	}
+	if m.CatchingUp {
+		n += 2
+	}
 	if len(m.Referrals) > 0 {
 		for _, e := range m.Referrals {
 			l = e.SizeVT()
@@ -2019,6 +2033,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchingUp = bool(v != 0)
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Referrals", wireType)
@@ -4179,6 +4213,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CatchingUp = bool(v != 0)
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Referrals", wireType)

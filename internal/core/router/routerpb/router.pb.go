@@ -23,7 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Question is passed to another node of the region, which serves it or declines. It goes no further.
+// Question is passed to another node of the region, which serves it or declines. It goes no further there.
+// A read may also be passed to a node of the other region.
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Actor string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -35,6 +36,8 @@ type Question struct {
 	Latest bool `protobuf:"varint,15,opt,name=latest,proto3" json:"latest,omitempty"`
 	// So must a read that finds a copy which has not applied this index.
 	Floor uint64 `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The same in the other region's group, should the read be passed on to it. Zero if the asker has none yet.
+	RemoteFloor uint64 `protobuf:"varint,11,opt,name=remote_floor,json=remoteFloor,proto3" json:"remote_floor,omitempty"`
 	// Of a change: when the asker gives up, at the least, on the clock of that life of the receiver.
 	Life   uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
@@ -110,6 +113,13 @@ func (x *Question) GetLatest() bool {
 func (x *Question) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Question) GetRemoteFloor() uint64 {
+	if x != nil {
+		return x.RemoteFloor
 	}
 	return 0
 }
@@ -293,6 +303,10 @@ type Answer struct {
 	Alarms  []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Of a read that showed all that was committed before it: an index that covers that.
 	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The same in the other region's group, of a read that was passed on to it.
+	RemoteFloor uint64 `protobuf:"varint,11,opt,name=remote_floor,json=remoteFloor,proto3" json:"remote_floor,omitempty"`
+	// Of a read from the other region: it was declined for a reason that holds for every replica here.
+	NotOwner bool `protobuf:"varint,10,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
 	// It was declined because it may have been too long on its way.
 	Late bool `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
 	// Of a change: a reading of the answerer's clock.
@@ -381,6 +395,20 @@ func (x *Answer) GetFloor() uint64 {
 	return 0
 }
 
+func (x *Answer) GetRemoteFloor() uint64 {
+	if x != nil {
+		return x.RemoteFloor
+	}
+	return 0
+}
+
+func (x *Answer) GetNotOwner() bool {
+	if x != nil {
+		return x.NotOwner
+	}
+	return false
+}
+
 func (x *Answer) GetLate() bool {
 	if x != nil {
 		return x.Late
@@ -406,14 +434,15 @@ var File_internal_core_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8a\x03\n" +
+	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xad\x03\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
 	"patienceMs\x12\x16\n" +
 	"\x06latest\x18\x0f \x01(\bR\x06latest\x12\x14\n" +
-	"\x05floor\x18\f \x01(\x04R\x05floor\x12\x12\n" +
+	"\x05floor\x18\f \x01(\x04R\x05floor\x12!\n" +
+	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x16\n" +
 	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
@@ -425,7 +454,7 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\xc3\x02\n" +
+	"VouchDisks\"\x83\x03\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -433,7 +462,10 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12\x14\n" +
-	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x12\n" +
+	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +
+	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
+	"\tnot_owner\x18\n" +
+	" \x01(\bR\bnotOwner\x12\x12\n" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clockB5Z3tidewell.dev/homeport/internal/core/router/routerpbb\x06proto3"

@@ -32,6 +32,7 @@ func (m *Question) CloneVT() *Question {
 	r.PatienceMs = m.PatienceMs
 	r.Latest = m.Latest
 	r.Floor = m.Floor
+	r.RemoteFloor = m.RemoteFloor
 	r.Life = m.Life
 	r.Expiry = m.Expiry
 	if m.Body != nil {
@@ -137,6 +138,8 @@ func (m *Answer) CloneVT() *Answer {
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
 	r.Floor = m.Floor
+	r.RemoteFloor = m.RemoteFloor
+	r.NotOwner = m.NotOwner
 	r.Late = m.Late
 	r.Life = m.Life
 	r.Clock = m.Clock
@@ -253,6 +256,11 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.RemoteFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteFloor))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.PatienceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
@@ -517,6 +525,21 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if m.RemoteFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteFloor))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.NotOwner {
+		i--
+		if m.NotOwner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Floor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
 		i--
@@ -637,6 +660,9 @@ func (m *Question) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RemoteFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteFloor))
 	}
 	if m.Floor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
@@ -799,6 +825,12 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Floor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	}
+	if m.NotOwner {
+		n += 2
+	}
+	if m.RemoteFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteFloor))
 	}
 	if m.Late {
 		n += 2
@@ -1108,6 +1140,25 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Question_VouchDisks{VouchDisks: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteFloor", wireType)
+			}
+			m.RemoteFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
@@ -1563,6 +1614,45 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotOwner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotOwner = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteFloor", wireType)
+			}
+			m.RemoteFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -101,7 +101,7 @@ func fixed(document []byte) http.HandlerFunc {
 func probe(good func() bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !good() {
-			refuse(w, r, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is catching up or stopping; use another"))
+			refuse(w, r, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node or its region is catching up, or the node is stopping; use another"))
 			return
 		}
 		respond(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
@@ -146,6 +146,9 @@ func (s server) serve(route *route) http.HandlerFunc {
 		s.node.Call(r.Context(), caller, request, func(response *pb.Response) {
 			if response.Unconfirmed {
 				w.Header().Set(unconfirmedHeader, "true")
+			}
+			if response.AnsweredBy.Valid() {
+				w.Header().Set(answeredByHeader, response.AnsweredBy.Name())
 			}
 			if refusal := response.GetError(); refusal != nil {
 				refuse(w, r, refusal)

@@ -55,6 +55,7 @@ type parameter = huma.Param
 const (
 	tokenHeader       = "Homeport-Token"
 	unconfirmedHeader = "Homeport-Unconfirmed"
+	answeredByHeader  = "Homeport-Answered-By"
 )
 
 var (

@@ -61,12 +61,12 @@ func dataRoutes() []*route {
 	}, {
 		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
 		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter},
-		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, unconfirmedHeader), http.StatusNotModified: nothing},
+		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing},
 		request:    getRecord, answer: answerRecord,
 	}, {
 		method: "GET", path: tenant + "/records", id: "listRecords", summary: "List records in key order. A page shows one prefix of the tenant's order.",
 		parameters: []*parameter{tenantParameter, prefixParameter, limitParameter, cursorParameter, afterParameter, waitParameter},
-		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader)), request: listRecords, answer: answerRecords,
+		gives:      ok(withHeaders(message(&pb.ListResponse{}), tokenHeader, unconfirmedHeader, answeredByHeader)), request: listRecords, answer: answerRecords,
 	}}
 }
 

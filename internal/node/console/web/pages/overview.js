@@ -33,6 +33,7 @@ function concernsOf(cluster) {
 }
 
 const behind = lag => `${lag === Infinity ? 'an unknown time' : duration(lag)} behind`;
+const timeLeft = seconds => (seconds === Infinity ? 'It cannot yet say for how long.' : `That should take another ${duration(Math.max(seconds, 1))}.`);
 
 /** The gravest thing that is true, as [tone, sentence, what it means, where to act]. */
 function judge(cluster, concerns) {
@@ -41,12 +42,14 @@ function judge(cluster, concerns) {
   const statuses = [status, far.status.fresh].filter(Boolean);
   const inState = state => statuses.find(each => each.state === state)?.region;
   const lag = Math.max(...statuses.map(each => bound(each.link.lag_seconds)));
+  const returning = statuses.find(each => each.catching_up);
   const away = statuses.find(each => each.tenants_away > 0);
   if (cluster.near.status.problem) return ['bad', 'This node does not answer', 'Its region may well be serving. Any other node has the same console.'];
   if (inState('rejoining')) return ['warn', `${title(inState('rejoining'))} is rejoining`, 'It files the writes that never left it, undoes them, and catches up.'];
   if (status.deposed === cluster.there) return ['warn', `${here} has taken over from ${there}`, `Writes that never left ${there} will come to the ledger when it is back.`];
   if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];
   if (!status.link.up) return ['bad', `${there} cannot be reached`, `${here} serves reads and its own tenants’ writes. Writes to ${there}’s tenants are refused here.`, 'ownership'];
+  if (returning) return ['warn', `${title(returning.region)} is catching up`, `${timeLeft(bound(returning.link.catch_up_seconds))} Until then ${title(other(returning.region))} answers its reads.`];
   if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];
   if (status.losses_open > 0) return ['bad', 'Acknowledged writes may have been lost', 'A region came back on disks that were old, or could not be proved current.', 'losses'];
   if (status.stranded_open > 0) return ['warn', `${plural(status.stranded_open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// parked is a read that came early.
+type parked struct {
+	job     *job // nil once it no longer waits
+	awaited shard.Awaited
+}
+
+// considerEarly has a read wait for its entry. If the wait is over, or the replica is so far behind that
+// it would be in vain, the other region is asked.
+func (r *Router) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
+	wait := tokenWait(j.GetRequest())
+	over := r.m.Now().Sub(j.began) >= wait
+	switch {
+	case r.shards[s.ID].Load() != s: // the replica has left this node meanwhile
+		r.advance(j)
+	case (over || r.Mirror.Lag(s.ID) > wait) && r.passRemote(j, response):
+	case over:
+		r.respond(j, response)
+	default:
+		j.fallback = response
+		r.await(j, s, j.began.Add(wait))
+		if !j.answered() {
+			r.inquire(j, s)
+		}
+	}
+}
+
+// await parks a read until its entry is applied, or its wait is over.
+func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
+	p := &parked{j, shard.AwaitedBy(j.GetRequest())}
+	r.early[s.ID] = append(r.early[s.ID], p)
+	r.deadlines.At(until, func() {
+		if p.job != nil {
+			p.job = nil // wake drops it; a search here would make a crowd's waits cost its square
+			if !j.answered() && !r.passRemote(j, j.fallback) {
+				r.expire(j)
+			}
+		}
+		for len(r.early[s.ID]) > 0 && r.early[s.ID][0].job == nil {
+			r.early[s.ID] = r.early[s.ID][1:]
+		}
+	})
+	if !s.Awaits(p.awaited) { // it arrived while the read was off the loop
+		r.wake(s)
+	}
+}
+
+func (r *Router) wake(s *shard.Shard) {
+	waiting := r.early[s.ID]
+	if len(waiting) == 0 {
+		return
+	}
+	var ready []*job
+	r.early[s.ID] = slices.DeleteFunc(waiting, func(p *parked) bool {
+		if p.job != nil && !p.job.answered() && !s.Awaits(p.awaited) {
+			ready, p.job = append(ready, p.job), nil
+		}
+		return p.job == nil || p.job.answered()
+	})
+	for _, j := range ready {
+		r.readHere(j, s)
+	}
+}

@@ -1,0 +1,116 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A get or a list that this region cannot answer is passed on to the other, if that owns the tenant.
+// The answer is then the other region's own, and says so.
+
+const (
+	// remotePatience is how long one replica of the other region is given.
+	remotePatience = 500 * time.Millisecond
+	// remoteAttempts is enough to find the leader among three replicas after a follower has declined.
+	remoteAttempts = 4
+	// mostRemoteWeight bounds what a node has out on the link: 100,000 gets a second, at a round trip of 80 ms.
+	mostRemoteWeight = 8192
+	listWeight       = 8
+)
+
+type remoteReads struct {
+	line *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	// floors is like Router.floors, for the other region's groups.
+	floors []uint64
+	weight int // of the reads that are out
+	turn   int
+}
+
+// remoteWeight returns zero for a request that is about this region, and so is never passed on.
+func remoteWeight(request *pb.Request) int {
+	switch request.GetBody().(type) {
+	case *pb.Request_Get:
+		return 1
+	case *pb.Request_List:
+		return listWeight
+	default:
+		return 0
+	}
+}
+
+// passRemote asks the other region for a read, and reports whether it did. If that brings no answer,
+// the read goes on here.
+//
+// A restarted node never shows less than it did, and a follower over there may be behind what this node
+// once showed. So, as within the region, a process's first read of a shard is a quorum read, which sets
+// a floor for the rest.
+func (r *Router) passRemote(j *job, why *pb.Response) bool {
+	weight := remoteWeight(j.GetRequest())
+	if weight == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || r.remote.weight+weight > mostRemoteWeight {
+		return false
+	}
+	replicas := r.Mirror.RemoteReplicas(j.Group)
+	if len(replicas) == 0 {
+		return false
+	}
+	q := &routerpb.Question{Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, PatienceMs: uint32(remotePatience.Milliseconds())}
+	if j.source == client {
+		q.Floor = r.remote.floors[j.Group]
+	}
+	q.Latest = q.Floor == 0 || j.remoteHops > 0
+	to := replicas[j.remoteHops%len(replicas)]
+	if !q.Latest && len(replicas) > 1 {
+		r.remote.turn++
+		to = replicas[1+r.remote.turn%(len(replicas)-1)] // the leader has enough to do
+	}
+	j.fallback = why
+	j.remoteHops++
+	r.remote.weight += weight
+	r.remote.line.Ask(to, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
+		r.remote.weight -= weight
+		r.passedRemote(j, a)
+	})
+	return true
+}
+
+func (r *Router) passedRemote(j *job, a *routerpb.Answer) {
+	switch {
+	case j.answered():
+	case a.GetNotOwner():
+		j.remoteHops = remoteAttempts
+		r.advance(j)
+	case a.GetResponse() == nil || a.Declined:
+		r.advance(j)
+	default:
+		if a.Floor != 0 {
+			r.remote.floors[j.Group] = a.Floor
+		}
+		a.Response.AnsweredBy = r.region.Other()
+		r.finish(j, &routerpb.Answer{Response: a.Response, RemoteFloor: a.Floor})
+	}
+}
+
+// serveRemoteRead answers a read that the other region has passed on.
+func (r *Router) serveRemoteRead(_ machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	if request := q.GetRequest(); remoteWeight(request) == 0 || q.Group != r.shardOf(request.Tenant()) {
+		answer(&routerpb.Answer{Declined: true})
+		return
+	}
+	r.start(&job{Question: q, source: farRegion, reply: answer}, min(patienceOf(q), remotePatience))
+}
+
+// speaksFor reports whether this region may answer a tenant's reads in the other's place. Only the
+// owner has all that the other region can have shown, and only a lease proves that it still is the owner.
+//
+// Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
+// replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
+func (r *Router) speaksFor(tenant string, s *shard.Shard) bool {
+	owner, _ := s.Owner(tenant)
+	return owner == r.region && s.Account().Writable() && r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region))
+}
