@@ -163,6 +163,7 @@ func (c *client) overHTTP(k *call, method, address, body string) error {
 		k.Status, k.Body = response.StatusCode, c.bulk.remove(strings.ReplaceAll(string(text), largest, abridged))
 		k.ETag, k.Token = response.Header.Get("ETag"), response.Header.Get("Homeport-Token")
 		k.Unconfirmed = response.Header.Get("Homeport-Unconfirmed") == "true"
+		k.AnsweredBy = response.Header.Get("Homeport-Answered-By")
 	}
 	return err
 }

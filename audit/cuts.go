@@ -44,7 +44,7 @@ func (j *judge) checkFenced(isolation fault, calls []*call) {
 // listedSince says whether a call's region had shown its tenant, between a time and the call.
 func (j *judge) listedSince(since time.Time, k *call) bool {
 	return slices.ContainsFunc(j.tenants[k.Tenant].calls, func(earlier *call) bool {
-		return earlier.Kind == "list" && earlier.ok() && earlier.Region == k.Region && earlier.Start.After(since) && earlier.End.Before(k.Start)
+		return earlier.Kind == "list" && earlier.ok() && earlier.shownBy() == k.Region && earlier.Start.After(since) && earlier.End.Before(k.Start)
 	})
 }
 

@@ -107,6 +107,7 @@ func unary(ctx context.Context, service pb.HomeportClient, request *pb.Request) 
 		response.Body = got
 	}
 	response.Unconfirmed = len(header.Get("homeport-unconfirmed")) > 0
+	response.AnsweredBy, _ = pb.ParseRegion(strings.Join(header.Get("homeport-answered-by"), ""))
 	if err == nil {
 		return response
 	}
@@ -120,7 +121,7 @@ func unary(ctx context.Context, service pb.HomeportClient, request *pb.Request) 
 }
 
 func translate(response *pb.Response, k *call) {
-	k.Status, k.Unconfirmed = http.StatusOK, response.Unconfirmed
+	k.Status, k.Unconfirmed, k.AnsweredBy = http.StatusOK, response.Unconfirmed, response.AnsweredBy.Name()
 	switch body := response.Body.(type) {
 	case *pb.Response_Get:
 		k.Body, k.ETag, k.Token = string(body.Get.Value), quoted(body.Get.Etag), body.Get.Token

@@ -34,7 +34,7 @@ type miss struct {
 // One machine in trouble can be behind its region, so pages near such a fault are left out.
 func (j *judge) misses(region string) (all []miss) {
 	for _, k := range slices.Backward(j.calls) {
-		if k.Kind != "list" || k.Region != region || !k.ok() || slices.ContainsFunc(j.faults, func(f fault) bool {
+		if k.Kind != "list" || k.Region != region || k.AnsweredBy != "" || !k.ok() || slices.ContainsFunc(j.faults, func(f fault) bool {
 			return f.ofOneMachine() && f.overlaps(k.Start.Add(-5*time.Second), k.End)
 		}) {
 			continue

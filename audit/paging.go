@@ -32,12 +32,12 @@ func (b *buyers) walk(region string, t *belief) {
 // checkPaging demands that each page is a run of one version's records, and that a walk passes over none that it could have been given.
 func (j *judge) checkPaging(t *tenant) {
 	for _, k := range t.calls {
-		if k.Kind != "page" || !k.ok() || j.faults.excuse(k, "lost-disks", k.Region) {
+		if k.Kind != "page" || !k.ok() || j.faults.excuse(k, "lost-disks", k.shownBy()) {
 			continue
 		}
 		a := k.answer()
 		j.demand("P3 paging repeats no record and skips none", len(a.Items) <= k.Page.Limit && a.Seq >= k.Page.LastSeq &&
-			t.any(k, k.Region, max(a.Seq, 0), func(v *version) bool { return v.seq == a.Seq && v.epoch <= a.Epoch && k.Page.shows(v, a) }), k, *k.Page)
+			t.any(k, k.shownBy(), max(a.Seq, 0), func(v *version) bool { return v.seq == a.Seq && v.epoch <= a.Epoch && k.Page.shows(v, a) }), k, *k.Page)
 	}
 }
 

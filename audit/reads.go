@@ -27,7 +27,7 @@ func (j *judge) checkReads(t *tenant) {
 			}
 			shown[k.Node] = append(shown[k.Node], mark{k, v.seq})
 			if k.Final {
-				j.demand("P5 the final records are what the writes in force leave", v == t.trunk[len(t.trunk)-1], k)
+				j.demand("P5 the final records are what the writes in force leave", v == t.trunk[len(t.trunk)-1] && k.AnsweredBy == "", k)
 			}
 		}
 	}
@@ -45,7 +45,7 @@ func (j *judge) checkReads(t *tenant) {
 // checkPage returns the version that a page shows.
 func (j *judge) checkPage(t *tenant, k *call) (shown *version) {
 	page := k.answer()
-	t.any(k, k.Region, max(page.Seq, 0), func(v *version) bool {
+	t.any(k, k.shownBy(), max(page.Seq, 0), func(v *version) bool {
 		if v.seq == page.Seq && v.epoch <= page.Epoch && len(v.records) == len(page.Items) &&
 			!slices.ContainsFunc(page.Items, func(i answer) bool { return v.doc(i.Key) != string(i.Value) }) &&
 			(shown == nil || cmp.Or(t.doubts(shown, k)-t.doubts(v, k), v.epoch-shown.epoch) > 0) {
@@ -53,7 +53,7 @@ func (j *judge) checkPage(t *tenant, k *call) (shown *version) {
 		}
 		return false
 	})
-	if shown == nil && j.faults.excuse(k, "lost-disks", k.Region) {
+	if shown == nil && j.faults.excuse(k, "lost-disks", k.shownBy()) {
 		return nil
 	}
 	if !j.demand("P3 a read shows one prefix of the order", shown != nil, k) {
@@ -94,7 +94,7 @@ func (j *judge) checkGet(t *tenant, k *call) {
 		by := v.records[k.Subject]
 		return v.doc(k.Subject) == got && (by == nil || by.etag == "" || by.etag == k.ETag)
 	}
-	if j.faults.excuse(k, "lost-disks", k.Region) {
+	if j.faults.excuse(k, "lost-disks", k.shownBy()) {
 		return
 	}
 	// The answer's own token says which version it was, if any client has seen that token elsewhere.
@@ -107,7 +107,7 @@ func (j *judge) checkGet(t *tenant, k *call) {
 		for from.stranded {
 			from = from.parent
 		}
-		return t.any(k, k.Region, from.seq, func(v *version) bool { return (named == nil || v == named) && shows(v) && v.includes(after) })
+		return t.any(k, k.shownBy(), from.seq, func(v *version) bool { return (named == nil || v == named) && shows(v) && v.includes(after) })
 	}
 	if !j.demand("P3 a read shows one prefix of the order", found(t.trunk[0]), k) {
 		return
@@ -129,7 +129,7 @@ func (j *judge) checkToken(t *tenant, k *call) {
 		j.demand(rule, after == nil, k)
 	case "stranded":
 		undone := after == nil || after.stranded
-		revived := !undone && a.Provisional && writer(after.epoch) != k.Region && j.fromALoser(k)
+		revived := !undone && a.Provisional && writer(after.epoch) != k.shownBy() && j.fromALoser(k)
 		if j.demand(rule, undone || revived, k); revived {
 			j.facts["provisional answers of stranded, for writes that a rival revived"]++
 		}
@@ -139,13 +139,13 @@ func (j *judge) checkToken(t *tenant, k *call) {
 	case "invalid", "tenant_not_found":
 		j.demand(rule, false, k)
 	}
-	if k.Final || after == nil && (k.ok() || k.Status == 404) && !j.faults.excuse(k, "lost-disks", k.Region) {
+	if k.Final || after == nil && (k.ok() || k.Status == 404) && !j.faults.excuse(k, "lost-disks", k.shownBy()) {
 		j.demand("P1 the token of an undone write says so", k.Status == 410, k)
 	}
 }
 
 func (j *judge) checkRestarts(node string, marks []mark) {
-	seen := tideOf(slices.Clone(marks))
+	seen := tideOf(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.by.AnsweredBy != "" }))
 	for _, m := range marks {
 		var before mark
 		for _, f := range j.faults {

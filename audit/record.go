@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -41,8 +42,12 @@ type call struct {
 	Token  string `json:",omitempty"`
 	Body   string `json:",omitempty"`
 
-	Unconfirmed bool `json:",omitempty"`
+	Unconfirmed bool   `json:",omitempty"`
+	AnsweredBy  string `json:",omitempty"` // the other region, if a read was passed on to it
 }
+
+// shownBy returns the region whose records a read shows.
+func (k *call) shownBy() string { return cmp.Or(k.AnsweredBy, k.Region) }
 
 // A write is what a client wants saved, however often it asks. Its ID is its idempotency key, and is
 // also in its first document, or is the key of a lone delete, so that it can be recognised wherever it turns up.

@@ -17,7 +17,7 @@ func (j *judge) checkWords() {
 			}
 			switch {
 			case f.kind == "waiting":
-				j.demand("P6 a region that waits for a word answers nothing", !k.served(), k)
+				j.demand("P6 a region that waits for a word answers nothing", !k.served() || k.AnsweredBy != "", k)
 			case f.kind == "vouched" && k.Start.Sub(f.start) > recovery:
 				j.checkVouchedFor(k)
 			case f.kind == "winning" && k.Kind == "write" && k.ok():

@@ -81,7 +81,7 @@ func describeResponse(r *pb.Response) string {
 	if r == nil {
 		return "no answer"
 	}
-	unconfirmed := optional("unconfirmed", r.Unconfirmed)
+	unconfirmed := optional("unconfirmed", r.Unconfirmed) + optional("answered by", r.AnsweredBy.Name())
 	switch body := r.Body.(type) {
 	case *pb.Response_Error:
 		e := body.Error

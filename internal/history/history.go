@@ -17,6 +17,7 @@
 package history
 
 import (
+	"cmp"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -80,6 +81,12 @@ func (f *Fault) overlaps(start, end time.Duration) bool {
 
 // Code returns the code of the call's refusal, or zero if it was not refused.
 func (c *Call) Code() pb.Code { return c.Response.GetError().GetCode() }
+
+// passedOn reports whether the answer says that it is the other region's.
+func (c *Call) passedOn() bool { return c.Response.GetAnsweredBy().Valid() }
+
+// answeredBy returns the region whose replicas a read shows.
+func (c *Call) answeredBy() pb.Region { return cmp.Or(c.Response.GetAnsweredBy(), c.Region) }
 
 // OK reports whether the call was answered and not refused.
 func (c *Call) OK() bool { return c.Response != nil && c.Response.GetError() == nil }

@@ -92,7 +92,7 @@ func (o *observer) do(request *pb.Request, answers ...pb.Code) *pb.Response {
 		return nil
 	}
 	call := o.ask(o.region, request)
-	if !call.OK() && !slices.Contains(answers, call.Code()) {
+	if !call.OK() && !slices.Contains(answers, call.Code()) || call.passedOn() {
 		o.err = fmt.Errorf("a final observation failed: %v", call)
 		return nil
 	}

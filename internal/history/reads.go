@@ -70,7 +70,7 @@ func (r *reader) checkRefused(call *Call) {
 		// if it said that it might, or if the rival came back on disks from before it had rejoined.
 		provisional := call.Response.GetError().GetProvisional()
 		revocable := provisional || r.disksLostSince(call.Start)
-		truthful = w.fate != survived || r.disksLostIn(call.Region, call.Start) || revocable && r.rivalMayFollow(call.Start)
+		truthful = w.fate != survived || r.disksLostIn(call.answeredBy(), call.Start) || revocable && r.rivalMayFollow(call.Start)
 		truthful = truthful && !(call.Final && (w.fate == lost || provisional))
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil
@@ -126,7 +126,9 @@ func (r *reader) checkServed(call *Call) {
 	if r.mayShowLostWrites(call) {
 		return
 	}
-	r.byNode[call.Node] = append(r.byNode[call.Node], floor{r.trunk, named, call})
+	if !call.passedOn() {
+		r.byNode[call.Node] = append(r.byNode[call.Node], floor{r.trunk, named, call})
+	}
 	if token := tokenReturned(call); token != "" && named > r.shown[token].seq {
 		r.shown[token] = floor{r.trunk, named, call}
 	}
@@ -134,22 +136,22 @@ func (r *reader) checkServed(call *Call) {
 
 // mayShowLostWrites reports whether the read may show writes of which no trace is left.
 func (r *reader) mayShowLostWrites(call *Call) bool {
-	if call.Final || !r.copyGivenUp(call.Region, call.Start) {
+	if call.Final || !r.copyGivenUp(call.answeredBy(), call.Start) {
 		return false
 	}
 	// Even so, a token that names a surviving write after the loss began must be honoured.
 	w := r.tokens[tokenPresented(call)]
-	return (r.lossReported || r.oldDisksOwnUp(call.Start)) && (w == nil || r.copyGivenUp(call.Region, w.sent))
+	return (r.lossReported || r.oldDisksOwnUp(call.Start)) && (w == nil || r.copyGivenUp(call.answeredBy(), w.sent))
 }
 
 // linesSeenBy returns the trunk and the branches that the call's region wrote itself. A write
 // that reached the other region is before every cut, unless that region then lost it.
 func (r *reader) linesSeenBy(call *Call) []*line {
-	if len(r.lines) == 1 || r.copyGivenUp(call.Region, call.Start) {
+	if len(r.lines) == 1 || r.copyGivenUp(call.answeredBy(), call.Start) {
 		return r.lines
 	}
 	return slices.DeleteFunc(slices.Clone(r.lines), func(l *line) bool {
-		return l != r.trunk && writerOf(l.writes[0].epoch) != call.Region
+		return l != r.trunk && writerOf(l.writes[0].epoch) != call.answeredBy()
 	})
 }
 
@@ -172,7 +174,7 @@ func (r *reader) restartFloor(call *Call) (most floor) {
 			crash = f
 		}
 	}
-	if crash == nil || r.disksLostIn(call.Region, 0) {
+	if crash == nil || r.disksLostIn(call.Region, 0) || r.disksLostIn(call.answeredBy(), 0) {
 		return floor{}
 	}
 	shown := r.byNode[call.Node]

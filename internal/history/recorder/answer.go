@@ -26,6 +26,7 @@ var codesByStatus = map[int][]string{
 // answerOf translates an HTTP answer. An error means that the contract does not allow it.
 func answerOf(r *route, answer *http.Response, body []byte) (*pb.Response, error) {
 	response := &pb.Response{Unconfirmed: answer.Header.Get("Homeport-Unconfirmed") == "true"}
+	response.AnsweredBy, _ = pb.ParseRegion(answer.Header.Get("Homeport-Answered-By"))
 	etag, token := unquote(answer.Header.Get("ETag")), answer.Header.Get("Homeport-Token")
 	switch {
 	case answer.StatusCode >= http.StatusMultipleChoices:
