@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -48,6 +50,8 @@ var findings = []finding{
 		func(r, _ *status) bool { return r.ShardsSilent > 0 }},
 	{"shard-halted", "%[1]s has a shard that has halted.",
 		func(r, _ *status) bool { return halted(r) }},
+	{"region-back", "%s is catching up, and %s answers its reads meanwhile.",
+		func(r, _ *status) bool { return r.CatchingUp }},
 	{"link-cut", "%s does not yet know how far behind %s it is.",
 		func(r, _ *status) bool { return r.GetLink().GetLagUnknown() }},
 	{"link-cut", "%s is behind %s.",
@@ -95,7 +99,7 @@ func (regions statuses) well() bool {
 
 func (regions statuses) headline() string {
 	if words, _ := regions.first(findings); words != "" {
-		return words
+		return words + regions.timeLeft()
 	}
 	well := "Both regions serve, and have caught up."
 	if len(regions) == 1 {
@@ -103,6 +107,18 @@ func (regions statuses) headline() string {
 	}
 	risk, _ := regions.first(risks)
 	return strings.TrimSpace(well + " " + risk)
+}
+
+// timeLeft is a further sentence, if every backlog is seen to shrink.
+func (regions statuses) timeLeft() string {
+	var seconds float64
+	for _, r := range regions {
+		seconds = max(seconds, r.value.GetLink().GetCatchUpSeconds())
+	}
+	if seconds == 0 || !pb.LagKnown(seconds) {
+		return ""
+	}
+	return fmt.Sprintf(" Lag should be normal in %v.", time.Duration(math.Ceil(seconds))*time.Second)
 }
 
 func (regions statuses) next() string {

@@ -26,6 +26,7 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 			takenOver(east, west)
 			east.Link.Up, west.Link.Up = false, false
 		}},
+		{"east is catching up", "region-back", false, func(east, _ *status) { east.CatchingUp, east.Link.LagSeconds = true, 100 }},
 		{"the one node that was asked is down", "disk-lost", false, func(east, _ *status) { east.Reset() }},
 		{"east is dead", "region-died", false, func(east, west *status) {
 			east.Reset()

@@ -87,7 +87,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has copies that cannot vote."
+          summary: "{{ $labels.instance }} has copies that cannot vote, or its region is catching up."
           runbook: docs/runbooks/disk-lost.md
 
       - alert: HomeportShardsWithoutLeader

@@ -152,7 +152,7 @@ tests:
         alertname: HomeportNodeNotReady
         exp_alerts:
           - exp_labels: {severity: ticket, site: east, instance: e0}
-            exp_annotations: {summary: "e0 has copies that cannot vote.", runbook: docs/runbooks/disk-lost.md}
+            exp_annotations: {summary: "e0 has copies that cannot vote, or its region is catching up.", runbook: docs/runbooks/disk-lost.md}
 
   - name: a disk that is half empty fills quickly
     interval: 1m
