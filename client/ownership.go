@@ -117,8 +117,8 @@ func (c *Client) Stranded(ctx context.Context, tenant string, state pb.StrandedS
 	})
 }
 
-// Replay makes a stranded write again, once. If one of its records has changed since, it fails with
-// [ErrPreconditionFailed] unless forced.
+// Replay makes a stranded write or creation again, once. If it has a conflict, such as any later
+// write to one of its records, it fails with [ErrPreconditionFailed] unless forced.
 func (c *Client) Replay(ctx context.Context, id string, force bool) (*pb.StrandedWrite, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Force: force}}})
 	return response.GetResolved(), err

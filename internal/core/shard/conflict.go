@@ -48,7 +48,7 @@ func (s *source) judge(item *shardpb.Item, now present) verdict {
 	switch conflict := s.judgeTenant(item, watch, now.storedRow(w.Tenant)); {
 	case conflict != noConflict:
 		return verdict{conflict: conflict}
-	case w.Undo == nil:
+	case len(w.GetUndo().GetBefore()) != len(w.Ops): // it was salvaged without its undo
 		return verdict{conflict: conflictUnknown}
 	default:
 		return s.judgeRecords(item, watch)

@@ -26,7 +26,10 @@ func FuzzStoredValue(f *testing.F) {
 func FuzzEntry(f *testing.F) {
 	write := &shardpb.Entry{Tenant: "acme", Epoch: 1, Seq: 1, IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
 	move := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{{Tenant: "acme", Owner: pb.West, Epoch: 2, WasEpoch: 1}}}
-	for _, e := range []*shardpb.Entry{write, move} {
+	creation := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Handovers: []*shardpb.Handover{{Tenant: "new", Owner: pb.East, Epoch: 1}}}
+	shortUndo := write.CloneVT()
+	shortUndo.Undo = &shardpb.Undo{LastOffset: 1}
+	for _, e := range []*shardpb.Entry{write, move, creation, shortUndo} {
 		f.Add(codec.Encode(e), false)
 		f.Add(codec.Encode(e), true)
 	}
