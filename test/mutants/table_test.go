@@ -61,6 +61,11 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
+		"replay over a later write, though the ledger lists the conflict",
+		[]edit{{"shard/resolve.go", "case v.conflict != noConflict &&", "case v.conflict != noConflict && v.conflict != conflictWritten &&"}},
+		simulator,
+	},
+	{
 		"forget the deletes that follow a takeover",
 		[]edit{{"shard/commit.go", "c.keepTombstones(e)", ""}},
 		simulator,

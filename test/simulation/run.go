@@ -85,7 +85,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
 	}()
 
-	for _, part := range []func(){r.form, r.suffer, r.recover, r.checkCopies, r.checkCredentials, r.observe} {
+	for _, part := range []func(){r.form, r.suffer, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe} {
 		if part(); len(r.errs) > 0 {
 			return result
 		}
