@@ -12,6 +12,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
 - [A takeover in six seconds](takeover-timing.md): overlapping the silence with the wait for a lease's end
 - [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
+- [A replay undoes nothing](a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused

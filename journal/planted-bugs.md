@@ -27,6 +27,10 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | send a snapshot without the undos that wait | replica: `TestASnapshotHasWhatWasKeptInMemory` | later, when the simulator's luck ran out |
 | P1 | let an undo depend on when it is stored | shard: `TestCopiesUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
+| P1 | judge a replay by its documents alone | core: `TestAnyLaterWriteIsAConflict` | A real bug, which [the checker shared](a-replay-undoes-nothing.md) |
+| P1 | forget the deletes that follow a takeover | the simulator, in its first 20 seeds | The same |
+| P1 | replay over a later write, though the ledger lists the conflict | the simulator, in its first 20 seeds |  |
+| P1 | leave a stranded creation out of the ledger | the simulator, in its first 20 seeds | A real bug |
 | P1 | forget to undo a delete | the simulator, in its first 20 seeds |  |
 | P1 | end an undo after its first step | the simulator, in its first 20 seeds | later |
 | P1 | let a forced replay take another write's key | core: `TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt` | later; no story caught it |

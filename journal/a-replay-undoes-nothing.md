@@ -1,0 +1,72 @@
+# A replay undoes nothing
+
+2027-01-04
+
+**The problem.** A replay without force compared each record's bytes with what the stranded write had found. A put was stranded,
+the buyer deleted the order in the new epoch, and `homeport stranded replay --all` brought it back: absent then, absent now. So with
+put-then-delete, with A-B-A, and with a put of the same bytes. `TestAnyLaterWriteIsAConflict` has eight stranded writes that must be refused, and the old rule refused two.
+The checker compared bytes too, so 30,000 seeds had seen nothing.
+
+Bytes were chosen so that a run of stranded writes to one record replays in order, which ETags would not allow. That had to stay.
+
+## The rule
+
+Ask which write last touched the record. The replay is clean if that is the very write that the stranded one found, or the replay or
+retry of it. One function, `judge`, decides for the replay and for the listing.
+
+A put is easy, since a stored record names its write. A delete leaves nothing, and the deletes that matter come *before* anyone knows
+that there is a stranded write: between the takeover and the rejoin. We weighed these on paper, and built only the last.
+
+| Option | Why not |
+|---|---|
+| Search the survivor's log when an item is filed | Millions of entries to read in the rejoin, and none left once the log is abandoned. Later deletes need a second mechanism |
+| A tombstone in place of the record | Every list, digest and read must step over it. And a record without a document already means a reference, in an undo |
+| A fixed table of buckets for each tenant, holding the last delete's seq | Bounded for nothing, but a collision is a false conflict, and a stranded delete cannot be taken out again. The regions would differ |
+| **A tombstone for each delete, in a table of its own, while the tenant is watched** | Kept. It is only added and removed, by the two functions that apply and undo an entry, so both regions have the same |
+
+A takeover watches every tenant of the shard. The watch ends for each tenant once the other region has rejoined and the tenant has no open
+item, so one forgotten item does not make 40,000 tenants keep tombstones for weeks. It keeps at most 100,000 for each takeover; past that, an absent
+record is `unknown`. With no watch in a shard, a write pays for one test of a boolean.
+
+A watch may not end as soon as its last item is closed. A discard can be stranded like any write, and the item is then open again.
+
+**What still counts as clean.** If an operator forces the first write of a run over a later write, the rest of the run replays without force.
+They overwrite only that replay.
+
+## Two wrong guesses, both found by the simulator
+
+Both took a stranded branch to be the writes of one term. It is not when a region takes over in turn, goes on writing, and then loses to its rival.
+
+- A write was linked to its tenant's stranded creation by their term. About 5% of 600 seeds failed. Such a write would have gone unforced into a namesake with another home.
+- The watch that counts for a write was the first to begin after its term. For the later part of such a branch that is too late: seed 348 called a write of the winner's
+  "earlier". Had it been a delete, the replay would have undone it. A branch is now judged from its first write.
+
+The first version of the checker's rule for replays could not fail in practice. With tombstones planted out, the rule for the listing failed 56 of 200 seeds, and that
+for replays none: buyers replay a random item now and then. A run now ends by replaying items whose records look unchanged, and 31 of those 200 undo a write.
+
+## What it costs
+
+One shard in each region on simulated machines, with 833 tenants and 100,000 stranded puts of 500 bytes to one of them. Five runs each of 15932f0 and 7ee88e7, in turn, on an idle machine. Medians and ranges:
+
+| | Before | After |
+|---|---|---|
+| Writing them, ms | 1,885 (1,619 to 1,933) | 1,863 (1,675 to 1,905) |
+| The takeover, ms | 6.2 (5.4 to 7.8) | 6.9 (6.5 to 7.3) |
+| The rejoin, both regions, ms | 1,175 (1,112 to 1,191) | 1,349 (1,269 to 1,644) |
+| Listing them all, ms | 898 (802 to 963) | 2,509 (2,380 to 2,756) |
+
+So a rejoin is 15% slower, presumably because filing an item rewrites its tenant's watch. A listing takes 25 µs an item in place of 9, since it now judges each. We have not tried to win either back.
+
+## A stranded tenant
+
+A creation that was undone was only counted, and its writes replayed as `tenant_not_found`. It is now an item with seq 0, so it sorts before them, and every
+tool that replays in order brings the tenant back. The other way was to let the first write's replay create the tenant; but a tenant with no writes would stay lost, and nobody could discard it.
+
+If the name has been created again, we follow the API, to which a second creation with the same home is a repeat. With another home it may be another merchant,
+so the writes wait for an operator. The replaying region owns the tenant whatever its home, or the next replay would race the creation across the link.
+
+## An item of a gigabyte
+
+A thousand small stranded operations, and then a megabyte under each key, made one item of a gigabyte. An item now leaves out `current`, and then `before`, past 8 MiB, and
+says so. We kept the stranded documents themselves, since an export is their only copy outside the cluster. A page ends at 64 MiB *read*, as an item can read much and show little, and a bulk replay asks for
+answers without documents, as it has 256 under way. With that item on `homeport local --memory 512MiB`, listing and exporting took 0.04 s each, and no node passed 122 MiB. The documents there compressed well.
