@@ -180,7 +180,7 @@ var mutants = []mutant{
 	},
 	{
 		"count a lease from its arrival",
-		[]edit{{"lease/keeper.go", "if a.GetGranted() && k.registered() {\n\t\tk.take(asked)", "if a.GetGranted() && k.registered() {\n\t\tk.take(now)"}},
+		[]edit{{"lease/keeper.go", "k.share.present(now) {\n\t\tk.share.extend(asked,", "k.share.present(now) {\n\t\tk.share.extend(now,"}},
 		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
 	},
 	{
@@ -190,8 +190,23 @@ var mutants = []mutant{
 	},
 	{
 		"revive a lapsed lease between two sites",
-		[]edit{{"lease/keeper.go", "return now < k.share.expires", "return true"}},
+		[]edit{{"lease/keeper.go", "case !k.current() || !k.share.present(now):", "case !k.current():"}},
 		catcher{"internal/core/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
+	},
+	{
+		"take the witness's lease after having been down",
+		[]edit{{"lease/keeper.go", " && k.registered() && k.share.present(now)", " && k.registered()"}},
+		catcher{"internal/core/lease", "TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover"},
+	},
+	{
+		"let a vouch stand in for the witness",
+		[]edit{{"lease/amend.go", "c.GetReign().Rules(k.region) && !k.witnessUp(now)", "!k.witnessUp(now)"}},
+		catcher{"internal/core/lease", "TestAVouchDoesNotStandInForAWitnessThatMayYetVote"},
+	},
+	{
+		"concede to a rival while leases linger",
+		[]edit{{"lease/presence.go", " && !k.charter.GetLingering()", ""}},
+		catcher{"internal/core/lease", "TestARivalThatWinsWaitsForTheLosersLeaseToRunOut"},
 	},
 	{
 		"take over without a lease",

@@ -31,8 +31,8 @@ type amendment struct {
 	what string
 	// vouch says that it carries out a vouch.
 	vouch bool
-	// seed says that it rests on an operator's word, which starts one lease.
-	seed bool
+	// word says that it rests on an operator's word, which makes the region present.
+	word bool
 }
 
 // amend returns the next change that the charter needs, or nil. Each is worked out afresh from the
@@ -42,8 +42,10 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	switch {
 	case k.vouch:
 		k.confirm(c)
-		c.Vouched, c.Alone = true, !k.witnessUp(now)
-		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, seed: c.GetAlone()}
+		// Only a ruler may do without the witness. Any other region would look dead to the witness and to
+		// the other region, which would take over while this one went on granting its own lease.
+		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region) && !k.witnessUp(now)
+		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, word: true}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
@@ -61,7 +63,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		k.decide(c)
 		k.supposeDeposed(now, c)
 		c.Alone = true
-		return &amendment{charter: c, what: "took over, on an operator's word", seed: true}
+		return &amendment{charter: c, what: "took over, on an operator's word", word: true}
 	default:
 		return k.tidy(now, c)
 	}
@@ -75,9 +77,10 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 	case k.farHeard != 0:
 		k.confirm(c)
 		return &amendment{charter: c, what: "confirmed by the other region"}
-	case k.rules() && k.hasVote() && !k.share.reign.Outranks(c.GetReign()):
-		// The decision is on this region's own disks and the vote still stands, so nothing has been
-		// decided since. A directory that had to be told of its own reign gets no such credit.
+	case k.rules() && k.hasVote() && k.share.present(now) && !k.share.reign.Outranks(c.GetReign()):
+		// The decision is on this region's own disks, the vote still stands and no operator can have
+		// overridden it, so nothing has been decided since. A directory that had to be told of its own
+		// reign gets no such credit.
 		k.confirm(c)
 		c.Voted = k.charter.GetVoted()
 		return &amendment{charter: c, what: "confirmed by the witness"}
@@ -89,16 +92,18 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 // confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so
 // neither is taken on trust.
 func (k *keeper) confirm(c *leasepb.Charter) {
-	if k.waiting() {
-		c.Incarnation, c.Voted, c.Vouched, c.Alone = k.incarnation, false, false, false
-	}
 	k.adopt(c)
+	if k.waiting() {
+		c.Incarnation, c.Voted, c.Vouched, c.Alone, c.Lingering = k.incarnation, false, false, false, false
+	}
 }
 
 // adopt takes the best reign heard. An attempt belongs to the reign it was made in.
 func (k *keeper) adopt(c *leasepb.Charter) {
 	if k.share.reign.Outranks(c.GetReign()) {
+		mayHoldLeases := c.GetLingering() || c.GetReign().Deposed() != k.region
 		c.Reign, c.Voted, c.Alone = k.share.reign, false, false
+		c.Lingering = mayHoldLeases && c.GetReign().Deposed() == k.region
 		c.Attempt++
 	}
 }
@@ -154,8 +159,8 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 	case k.rules() && !c.GetVoted() && k.hasVote() && w.GetGranted():
 		c.Voted, c.Alone = true, false
 		return &amendment{charter: c, what: "the witness now holds this region's vote"}
-	case c.GetAlone() && !k.alone():
-		c.Alone = false
+	case c.GetLingering() && now.Sub(k.outstanding) >= waitOut:
+		c.Lingering = false
 		return &amendment{charter: c}
 	case c.GetVouched() && k.farHeard.Sub(k.vouched) >= vouchShown:
 		c.Vouched = false
@@ -170,7 +175,7 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
 		k.vouch, k.vouched = false, now
 	}
-	if a.seed {
-		k.share.extend(proposed, length)
+	if a.word {
+		k.share.extendPresence(proposed, length)
 	}
 }

@@ -25,8 +25,6 @@ type keeper struct {
 	// farHeard and witnessHeard are when the latest ask that each answered was made.
 	farHeard, witnessHeard machine.Instant
 	witness                *leasepb.WitnessAnswer
-	// granted is when the latest ask that either of them granted was made.
-	granted machine.Instant
 
 	// outstanding is the latest moment from which a lease of the other region may count, as far as
 	// this region's own grants go and, once it rules, as far as the witness's go.
@@ -83,13 +81,16 @@ func (k *keeper) current() bool { return !k.waiting() && !k.share.reign.Outranks
 
 func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
 
-// beat runs after a quorum read begun at asked. It extends the lease if the region may do so by
-// itself, and returns what to ask of the other region and of the witness.
-func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
+// beat runs after a quorum read begun at asked, when the witness's latest stamp was seen. It extends
+// the lease if the region may do so by itself, and returns what to ask of the other region and of the witness.
+func (k *keeper) beat(asked, now machine.Instant, seen *leasepb.Stamp) *leasepb.Ask {
 	if now.Sub(k.lastBeat) >= Gap {
 		k.awake = now // silence that fell while this process slept says nothing about the others
 	}
 	k.lastBeat = now
+	if k.share.present(now) {
+		k.share.extendPresence(asked, length)
+	}
 	if k.grantsItself(now) {
 		k.share.extend(asked, length)
 	}
@@ -99,6 +100,9 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= Gap,
 		Accusation: k.accusation(now),
 		Echo:       k.witness.GetStamp(),
+		Seen:       seen,
+		Present:    k.share.present(now),
+		Concedes:   k.concedes(),
 	}
 	if ask.GetAccusation() != leasepb.Accusation_ACCUSATION_NONE && k.accused == 0 {
 		k.accused = now
@@ -108,27 +112,22 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 
 func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
-	case !k.current():
+	case !k.current() || !k.share.present(now):
 		return false
-	case k.rules() && k.charter.GetVoted() && now.Sub(k.awake) >= listen:
-		return true // the witness holds the vote, so nobody can take over in turn
-	case k.config.Witness == "" || k.alone():
-		// Only an operator's word stands behind this region. A lapse shows that it was down, and so
-		// that an operator may have truly said so to the other.
-		return now < k.share.expires
+	case k.rules() && k.charter.GetVoted():
+		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
 	default:
-		return false
+		// Either there is no witness, or the other region has been down and so cannot ask for its vote.
+		return k.config.Witness == "" || k.charter.GetAlone()
 	}
 }
-
-// alone reports whether the region goes on as if there were no witness. A ruler does so until a
-// witness holds its vote, and any other region until somebody grants to it.
-func (k *keeper) alone() bool { return k.charter.GetAlone() && (k.rules() || k.granted <= k.vouched) }
 
 func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
 	switch {
 	case !k.current() || k.rules() || k.config.Witness == "":
 		return leasepb.Accusation_ACCUSATION_NONE
+	case !k.share.present(now):
+		return leasepb.Accusation_ACCUSATION_NONE // the other region may be silent and yet rule, on an operator's word
 	case k.order != nil:
 		return leasepb.Accusation_ACCUSATION_ORDERED
 	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
@@ -147,11 +146,11 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	best := k.share.reign
 	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
-	granted := !k.waiting() && !ask.GetWaiting() && !k.rules() && !best.Rules(k.region) && !best.Outranks(theirs)
+	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
 	if granted {
 		k.outstanding = now
 	}
-	return &leasepb.RegionAnswer{Asked: ask.GetStamp(), Reign: best, Granted: granted}
+	return &leasepb.RegionAnswer{Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes()}
 }
 
 // hearRegion takes the other region's answer to an ask of this life.
@@ -162,8 +161,11 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 		return
 	}
 	k.farHeard = max(k.farHeard, asked)
+	if a.GetConcedes() {
+		k.share.extendPresence(asked, length)
+	}
 	if a.GetGranted() {
-		k.take(asked)
+		k.share.extend(asked, length)
 	}
 }
 
@@ -176,14 +178,10 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessQuiet = max(k.witnessQuiet, now.Add(-time.Duration(a.GetQuiet())))
-	if a.GetGranted() && k.registered() {
-		k.take(asked)
+	k.presenceFromWitness(asked, a)
+	if a.GetGranted() && k.registered() && k.share.present(now) {
+		k.share.extend(asked, length)
 	}
-}
-
-func (k *keeper) take(asked machine.Instant) {
-	k.granted = max(k.granted, asked)
-	k.share.extend(asked, length)
 }
 
 // registered reports whether the witness's latest answer came from the life that the charter names.
@@ -211,5 +209,6 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Vouched:   !k.waiting() && k.charter.GetVouched(),
 		WitnessUp: k.witnessUp(now),
 		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < Gap,
+		Absent:    !k.share.present(now),
 	}
 }

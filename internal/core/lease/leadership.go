@@ -88,10 +88,10 @@ func (l *leadership) afterBarrier(f func()) {
 // beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could
 // otherwise take grants from a life of the witness that has been replaced too.
 func (l *leadership) beat() {
-	s, asked := l.s, l.s.m.Now()
+	s, asked, seen := l.s, l.s.m.Now(), l.keeper.witness.GetStamp()
 	l.afterBarrier(func() {
 		now := s.m.Now()
-		ask := l.keeper.beat(asked, now)
+		ask := l.keeper.beat(asked, now, seen)
 		ask.Stamp = s.stamp(asked)
 		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
 		for _, peer := range l.farTargets(now) {

@@ -80,7 +80,10 @@ func (l *leadership) answerOrder() {
 	case l.swapping || k.order.confirmDown:
 	case k.config.Witness == "":
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
-	case l.s.m.Now().Sub(k.order.given) >= voteWait:
+	case l.s.m.Now().Sub(k.order.given) < voteWait:
+	case !k.share.present(l.s.m.Now()):
+		l.endOrder(needsConfirmDown(k.region, k.region.Name()+" was itself down and may have been taken over without the witness's vote"))
+	default:
 		l.endOrder(needsConfirmDown(k.region, "the witness did not give its vote"))
 	}
 }

@@ -9,6 +9,7 @@
 //   - Once any node of a ruler is Ripe, no node of the other region Holds an earlier term, ever again.
 //   - A region rules only on the witness's vote or an operator's word, and the witness does not hold
 //     votes of its own casting for both.
+//   - A region that has been down writes again only once the other has conceded, or on an operator's word.
 //   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
 //     one document, the charter.
 //   - Every message carries the sender's reign, and nothing is granted to one that is behind.
@@ -85,6 +86,7 @@ func (s *Service) Standing() Standing {
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
+		Absent: bulletin.GetAbsent(),
 		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), Witness: witness,
 	}
 }

@@ -17,6 +17,8 @@ type share struct {
 	// floor is the last term in which the region was deposed. It never falls.
 	floor   uint64
 	expires machine.Instant
+	// presence is until when the region is known not to have been down. See presence.go.
+	presence machine.Instant
 
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin
@@ -52,7 +54,10 @@ func (s *share) extend(asked machine.Instant, lasts time.Duration) {
 // offer passes on what is left. Any node may, however stale: the other region waits out the whole
 // lease, wherever in this one it has got to.
 func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
-	return &leasepb.Share{Asked: ask.GetStamp(), Reign: s.reign, Remaining: int64(max(s.expires.Sub(now), 0))}
+	return &leasepb.Share{
+		Asked: ask.GetStamp(), Reign: s.reign,
+		Remaining: int64(max(s.expires.Sub(now), 0)), Presence: int64(max(s.presence.Sub(now), 0)),
+	}
 }
 
 // accept takes another node's offer, which answers an ask of this life.
@@ -63,6 +68,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	s.learn(offer.GetReign())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), length)))
+	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), length)))
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
 	}

@@ -23,6 +23,8 @@ type Standing struct {
 	// Vouched says that an operator has told this region to go on without the other's
 	// confirmation. It lasts until the other region is heard again or the directory restarts.
 	Vouched bool
+	// Absent says that the region was down for some seconds, and has not since learned whether it was taken over meanwhile.
+	Absent bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
 	// FarDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.

@@ -263,3 +263,111 @@ func TestATakeoverWaitsOutWhatEitherGrantorGave(t *testing.T) {
 		})
 	}
 }
+
+// In each story West cannot reach the witness, and takes over on a word that is true for as long as its wait lasts.
+func TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover(t *testing.T) {
+	for name, story := range map[string]struct{ before, stop, back func(*cluster) }{
+		"frozen": {
+			before: func(*cluster) {},
+			stop:   func(c *cluster) { c.pause(c.region(pb.East)...) },
+			back:   func(c *cluster) { c.resume(c.region(pb.East)...) },
+		},
+		"a frozen ruler": {
+			before: (*cluster).eastRules,
+			stop:   func(c *cluster) { c.pause(c.region(pb.East)...) },
+			back:   func(c *cluster) { c.resume(c.region(pb.East)...) },
+		},
+		"a dead ruler": {
+			before: (*cluster).eastRules,
+			stop:   func(c *cluster) { c.kill(c.region(pb.East)...) },
+			back:   func(c *cluster) { c.start(c.region(pb.East)...) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, withWitness, func(c *cluster) {
+				story.before(c)
+				c.isolate(pb.West)
+				story.stop(c)
+				c.wait(3 * time.Second)
+				c.must(c.takeOver(pb.West, true))
+				c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+				story.back(c)
+				c.throughout(30*time.Second, "east is fenced", c.every(pb.East, fenced))
+				c.heal()
+				c.throughout(10*time.Second, "west goes on", c.every(pb.West, ripe))
+				c.recover()
+			})
+		})
+	}
+}
+
+func (c *cluster) eastRules() {
+	c.isolate(pb.West)
+	c.within(10*time.Second, "east is ripe", c.every(pb.East, ripe))
+}
+
+func TestAVouchDoesNotStandInForAWitnessThatMayYetVote(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.isolate(pb.East)
+		c.wait(3 * time.Second)
+		c.vouch(pb.East) // true: West has not taken over yet
+		c.westTakesOver(7 * time.Second)
+		c.throughout(10*time.Second, "east is fenced", c.every(pb.East, fenced))
+	})
+}
+
+// Both leases had lapsed, so both takeovers have one term and East's wins, though West's came later.
+func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
+	scenario(t, twoSites, func(c *cluster) {
+		c.falseWord = true // both words are true, but the cluster's check cannot order two takeovers of one term
+		c.cut()
+		c.pause(c.nodes...)
+		for _, survivor := range regions {
+			c.wait(6 * time.Second)
+			c.resume(c.region(survivor)...)
+			c.wait(3 * time.Second)
+			c.must(c.takeOver(survivor, true))
+			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
+			if survivor == pb.East {
+				c.pause(c.region(pb.East)...)
+			}
+		}
+		c.resume(c.region(pb.East)...)
+		c.wait(3 * time.Second)
+		sleeper := c.region(pb.West)[nodesPerRegion-1]
+		c.pause(sleeper)
+		c.heal()
+		c.within(10*time.Second, "east writes", c.every(pb.East, writes))
+		if writes(sleeper.lease) {
+			c.fail("%s still holds its lease", sleeper.name)
+		}
+	})
+}
+
+func TestTheWitnessPassesOnThatThereWasNoTakeover(t *testing.T) {
+	scenario(t, lease.Config{Witness: witnessPeer.Address, ManualFailover: true}, func(c *cluster) {
+		c.cut()
+		c.pause(c.region(pb.East)...)
+		c.wait(20 * time.Second)
+		c.resume(c.region(pb.East)...)
+		c.within(3*time.Second, "both regions write", c.undisturbed)
+
+		// So it does to a ruler that restarts.
+		c.must(c.takeOver(pb.West, false))
+		c.westTakesOver(6 * time.Second)
+		c.kill(c.region(pb.West)...)
+		c.wait(20 * time.Second)
+		c.start(c.region(pb.West)...)
+		c.within(12*time.Second, "west rules again", c.every(pb.West, ripe))
+	})
+}
+
+func TestARegionThatWasOnlyCutOffTakesOverFromOneThatDiedMeanwhile(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.isolate(pb.West)
+		c.kill(c.region(pb.East)...)
+		c.wait(30 * time.Second)
+		c.heal()
+		c.within(5*time.Second, "west is ripe", c.every(pb.West, ripe))
+	})
+}

@@ -97,6 +97,14 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.unconfirmed(),
 		"%s has lost its lease since it took over; if %s is still down and has not taken over in turn, see `homeport vouch`", here, other)
+	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
+		"%s was down for some seconds, and takes no writes until it learns that %s did not take over meanwhile; "+
+			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)
+	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
+		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
+			"both regions may write the same tenants until they meet", here, other)
+	raise(standing.Vouched && !standing.FarDirectoryUp,
+		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)

@@ -37,6 +37,9 @@ type side struct {
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
+	// accountedFor is a moment until which no operator's word had deposed the region: either it had
+	// not been down, or the other region showed later that it had not taken over.
+	accountedFor machine.Instant
 }
 
 func newLife(random uint64) *life { return &life{id: random | 1} }
@@ -86,7 +89,11 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		}
 		s.heard = now
 	}
+	l.accountFor(s, other, ask)
 	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: &leasepb.Stamp{Life: l.id, Instant: int64(now)}}
+	if s.accountedFor != 0 {
+		a.AccountedFor = new(int64(now.Sub(s.accountedFor)))
+	}
 	if l.believes(s, ask) {
 		l.read(now, r, charter)
 		switch {
@@ -100,6 +107,21 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	a.Reign, a.Active = l.reign, l.active()
 	a.Attempt, a.Voted, a.Quiet = s.attempt, s.voted, int64(now.Sub(other.asked))
 	return a
+}
+
+// accountFor notes what an ask shows of either region's presence. However late the ask arrives, it
+// is dated by a stamp of this life's that came before it.
+func (l *life) accountFor(asker, other *side, ask *leasepb.Ask) {
+	if ask.GetSeen().GetLife() != l.id {
+		return
+	}
+	seen := machine.Instant(ask.GetSeen().GetInstant())
+	if ask.GetPresent() {
+		asker.accountedFor = max(asker.accountedFor, seen)
+	}
+	if ask.GetConcedes() {
+		other.accountedFor = max(other.accountedFor, seen)
+	}
 }
 
 // read takes in a charter: its registration, its attempt and its decision.

@@ -176,8 +176,10 @@ type Charter struct {
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// An operator told the region to go on, and the other region has not been heard since.
 	Vouched bool `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// An operator's word stands in for the witness, which could not be had.
-	Alone         bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
+	// This region rules, and an operator's word stands in for the witness, which could not be had.
+	Alone bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
+	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
+	Lingering     bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Charter) GetVouched() bool {
 func (x *Charter) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *Charter) GetLingering() bool {
+	if x != nil {
+		return x.Lingering
 	}
 	return false
 }
@@ -506,7 +515,11 @@ type Ask struct {
 	Deaf       bool       `protobuf:"varint,4,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	Accusation Accusation `protobuf:"varint,5,opt,name=accusation,proto3,enum=homeport.lease.Accusation" json:"accusation,omitempty"`
 	// The stamp of the witness's latest answer.
-	Echo          *Stamp `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo *Stamp `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
+	// A stamp of the witness's from before the asker's quorum read, and what was true after that read.
+	Seen          *Stamp `protobuf:"bytes,7,opt,name=seen,proto3" json:"seen,omitempty"`
+	Present       bool   `protobuf:"varint,8,opt,name=present,proto3" json:"present,omitempty"`
+	Concedes      bool   `protobuf:"varint,9,opt,name=concedes,proto3" json:"concedes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,11 +596,34 @@ func (x *Ask) GetEcho() *Stamp {
 	return nil
 }
 
+func (x *Ask) GetSeen() *Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Ask) GetPresent() bool {
+	if x != nil {
+		return x.Present
+	}
+	return false
+}
+
+func (x *Ask) GetConcedes() bool {
+	if x != nil {
+		return x.Concedes
+	}
+	return false
+}
+
 type RegionAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asked         *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
-	Reign         *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
-	Granted       bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	Reign   *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	Granted bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The answerer has not taken over, and does not write in defiance of the asker's takeover.
+	Concedes      bool `protobuf:"varint,4,opt,name=concedes,proto3" json:"concedes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +679,13 @@ func (x *RegionAnswer) GetGranted() bool {
 	return false
 }
 
+func (x *RegionAnswer) GetConcedes() bool {
+	if x != nil {
+		return x.Concedes
+	}
+	return false
+}
+
 type WitnessAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -657,7 +700,9 @@ type WitnessAnswer struct {
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Voted   bool   `protobuf:"varint,8,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Nanoseconds since the other region last asked the witness for a lease.
-	Quiet         int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// Nanoseconds, at most, since the asker was last present or the other region last conceded.
+	AccountedFor  *int64 `protobuf:"varint,10,opt,name=accounted_for,json=accountedFor,proto3,oneof" json:"accounted_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +800,13 @@ func (x *WitnessAnswer) GetQuiet() int64 {
 	return 0
 }
 
+func (x *WitnessAnswer) GetAccountedFor() int64 {
+	if x != nil && x.AccountedFor != nil {
+		return *x.AccountedFor
+	}
+	return 0
+}
+
 type ShareAsk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -815,7 +867,9 @@ type Share struct {
 	// Nanoseconds.
 	Remaining int64 `protobuf:"varint,3,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// Only the directory's leader sets it.
-	Bulletin      *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
+	Bulletin *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
+	// Nanoseconds for which the region still counts as present.
+	Presence      int64 `protobuf:"varint,5,opt,name=presence,proto3" json:"presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +932,13 @@ func (x *Share) GetBulletin() *Bulletin {
 	return nil
 }
 
+func (x *Share) GetPresence() int64 {
+	if x != nil {
+		return x.Presence
+	}
+	return 0
+}
+
 // Bulletin is the part of a standing that only the directory's leader knows.
 type Bulletin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -886,6 +947,7 @@ type Bulletin struct {
 	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	WitnessUp     bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
 	FarUp         bool                   `protobuf:"varint,5,opt,name=far_up,json=farUp,proto3" json:"far_up,omitempty"`
+	Absent        bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +1017,13 @@ func (x *Bulletin) GetFarUp() bool {
 	return false
 }
 
+func (x *Bulletin) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 var File_internal_core_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
@@ -969,7 +1038,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"reinstated\x12\x1f\n" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
-	"\aelected\x18\x06 \x01(\bR\aelected\"\xd2\x01\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\"\xf0\x01\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -977,7 +1046,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\awitness\x18\x04 \x01(\x04R\awitness\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
-	"\x05alone\x18\a \x01(\bR\x05alone\"5\n" +
+	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
+	"\tlingering\x18\b \x01(\bR\tlingering\"5\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +
@@ -990,7 +1060,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\xfa\x01\n" +
+	"\x04body\"\xdb\x02\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.homeport.lease.CharterR\acharter\x12\x18\n" +
@@ -999,11 +1069,15 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"accusation\x18\x05 \x01(\x0e2\x1a.homeport.lease.AccusationR\n" +
 	"accusation\x12)\n" +
-	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\"\x82\x01\n" +
+	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12)\n" +
+	"\x04seen\x18\a \x01(\v2\x15.homeport.lease.StampR\x04seen\x12\x18\n" +
+	"\apresent\x18\b \x01(\bR\apresent\x12\x1a\n" +
+	"\bconcedes\x18\t \x01(\bR\bconcedes\"\x9e\x01\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
-	"\agranted\x18\x03 \x01(\bR\agranted\"\xbc\x02\n" +
+	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
+	"\bconcedes\x18\x04 \x01(\bR\bconcedes\"\xf8\x02\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1013,23 +1087,28 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06active\x18\x06 \x01(\bR\x06active\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\x03R\x05quietB\v\n" +
-	"\t_replaces\"d\n" +
+	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12(\n" +
+	"\raccounted_for\x18\n" +
+	" \x01(\x03H\x01R\faccountedFor\x88\x01\x01B\v\n" +
+	"\t_replacesB\x10\n" +
+	"\x0e_accounted_for\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xb5\x01\n" +
+	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xd1\x01\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
-	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\"\x88\x01\n" +
+	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12\x1a\n" +
+	"\bpresence\x18\x05 \x01(\x03R\bpresence\"\xa0\x01\n" +
 	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x1d\n" +
 	"\n" +
 	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x15\n" +
-	"\x06far_up\x18\x05 \x01(\bR\x05farUp*P\n" +
+	"\x06far_up\x18\x05 \x01(\bR\x05farUp\x12\x16\n" +
+	"\x06absent\x18\x06 \x01(\bR\x06absent*P\n" +
 	"\n" +
 	"Accusation\x12\x13\n" +
 	"\x0fACCUSATION_NONE\x10\x00\x12\x15\n" +
@@ -1079,21 +1158,22 @@ var file_internal_core_lease_leasepb_lease_proto_depIdxs = []int32{
 	2,  // 11: homeport.lease.Ask.charter:type_name -> homeport.lease.Charter
 	0,  // 12: homeport.lease.Ask.accusation:type_name -> homeport.lease.Accusation
 	3,  // 13: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 14: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 15: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
-	3,  // 16: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 17: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
-	3,  // 18: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	3,  // 19: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 20: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
-	3,  // 21: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 22: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
-	10, // 23: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 14: homeport.lease.Ask.seen:type_name -> homeport.lease.Stamp
+	3,  // 15: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 16: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
+	3,  // 17: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 18: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
+	3,  // 19: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	3,  // 20: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 21: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
+	3,  // 22: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 23: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
+	10, // 24: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_lease_leasepb_lease_proto_init() }
