@@ -214,7 +214,9 @@ func TestTheSurvivorRestartsAsAWhole(t *testing.T) {
 	r.status(west, "has taken over in every shard", func(s *pb.StatusResponse) bool {
 		return s.ShardsSilent == 0 && !slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Term < 2 })
 	})
-	r.kill("west")() // the witness, which still holds its vote, confirms it
+	r.kill("west")()
+	// The witness confirms it only if the restart took less than a lease, which depends on the machine.
+	r.must(west, vouch("region"))
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	r.finishAfter(1)
 	r.requireStranded(eastShop, last)
