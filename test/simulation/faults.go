@@ -89,6 +89,13 @@ func (r *run) planNoRoom(plan *rand.Rand) {
 	}
 }
 
+// planRareDisasters gives a run that has disasters one more, of a kind that chance would seldom put together.
+func (r *run) planRareDisasters(plan *rand.Rand) {
+	if slices.ContainsFunc(r.kinds, func(kind faultKind) bool { return kind.name == "disaster" }) {
+		r.schedule(plan, between(plan, 0, r.duration), faultKind{"unwitnessed_disaster", (*fault).unwitnessedDisaster})
+	}
+}
+
 // ofOneMachine is the kinds of fault whose effect depends on what the victim leads.
 var ofOneMachine = []string{"kill_node", "pause_node", "partition_node", "partition_pair", "slow_disk", "failing_disk", "full_disk", "lose_disk"}
 

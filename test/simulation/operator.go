@@ -60,11 +60,21 @@ func (f *fault) orderedFailover() {
 
 // disaster is the runbook's case: a region loses the link, then goes down, and an operator says so.
 // It comes back only once the order has been answered and has had time to take effect.
-func (f *fault) disaster() {
+func (f *fault) disaster() { f.stopAndConfirm(f.twoSites && f.chance(0.5)) }
+
+// unwitnessedDisaster is one in which the witness cannot hear of the takeover until after the region is back.
+func (f *fault) unwitnessedDisaster() {
+	isolation := *f
+	isolation.lasts += 12 * time.Second
+	isolation.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
+	f.stopAndConfirm(f.chance(0.5))
+}
+
+func (f *fault) stopAndConfirm(frozen bool) {
 	const takesEffect = 7 * time.Second
 	nodes := f.nodes[f.region]
 	stop, restart := func(p *process) { f.kill(p, true) }, f.revive
-	if f.twoSites && f.chance(0.5) {
+	if frozen {
 		stop, restart = f.pause, f.resume
 	}
 	f.lasts /= 4
@@ -84,8 +94,7 @@ func (f *fault) disaster() {
 				return
 			}
 			ended = true
-			overrides := rivals && !answer.NotApplied()
-			if overrides {
+			if rivals && !answer.NotApplied() {
 				f.noteLasting(history.Rivals, f.region)
 			}
 			if !answer.OK() && !answer.NotApplied() {
@@ -93,10 +102,6 @@ func (f *fault) disaster() {
 			}
 			f.later(takesEffect, func() {
 				down.End = f.world.Now()
-				if overrides && !f.twoSites && !f.witnessHeardOfReign(f.region.Other()) {
-					// The witness may still hold this region's vote and confirm it, so the word had to hold for longer.
-					f.noteLasting(history.FalseWord, f.region)
-				}
 				for _, p := range nodes {
 					restart(p)
 				}
@@ -104,15 +109,6 @@ func (f *fault) disaster() {
 		}
 		f.order(f.region.Other(), failover(f.region, true), end)
 		f.later(10*time.Second, func() { end(&history.Call{}) })
-	})
-}
-
-// witnessHeardOfReign reports whether a region shows what the runbook has an operator wait for: its
-// takeover is ripe, and the witness is up.
-func (r *run) witnessHeardOfReign(ruler pb.Region) bool {
-	return slices.ContainsFunc(r.running(ruler), func(p *process) bool {
-		standing := p.core.Vitals().Standing
-		return p.pauses == 0 && standing.Ripe && standing.Witness == "up" && standing.Term > r.latest[ruler.Other()]
 	})
 }
 

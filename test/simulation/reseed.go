@@ -111,3 +111,11 @@ func (f *fault) loseSurvivor() {
 		fault.End = f.world.Now()
 	}
 }
+
+// witnessHeardOfReign reports whether a region's takeover is ripe, and the witness is up.
+func (r *run) witnessHeardOfReign(ruler pb.Region) bool {
+	return slices.ContainsFunc(r.running(ruler), func(p *process) bool {
+		standing := p.core.Vitals().Standing
+		return p.pauses == 0 && standing.Ripe && standing.Witness == "up" && standing.Term > r.latest[ruler.Other()]
+	})
+}

@@ -160,6 +160,7 @@ func (r *run) suffer() {
 	r.planBadLinks(rand.New(rand.NewPCG(r.seed, 2)))
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
+	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.world.Run(r.duration)
 	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })
 	r.world.Run(2 * time.Second)
