@@ -209,6 +209,21 @@ var mutants = []mutant{
 		catcher{"internal/core/lease", "TestARivalThatWinsWaitsForTheLosersLeaseToRunOut"},
 	},
 	{
+		"trust that no takeover was forgotten",
+		[]edit{{"lease/amend.go", "if k.farLapsed {", "if false {"}},
+		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
+	},
+	{
+		"leave a tenant that was on its way unraised",
+		[]edit{{"shard/inbox.go", "c.raiseArrivals(e)", ""}},
+		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
+	},
+	{
+		"let a forgotten takeover win when its disks come back",
+		[]edit{{"ownership/meet.go", "putBack := a.Waiting && ", "putBack := false && "}},
+		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
+	},
+	{
 		"take over without a lease",
 		[]edit{{"mirror/upkeep.go", "case due && !s.mirror.lease.Holds(standing.Term):", "case false:"}},
 		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},

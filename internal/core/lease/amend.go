@@ -76,6 +76,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 		return nil // the witness or a node may know of a reign that both directories have missed
 	case k.farHeard != 0:
 		k.confirm(c)
+		k.doubt(c)
 		return &amendment{charter: c, what: "confirmed by the other region"}
 	case k.rules() && k.hasVote() && k.share.present(now) && !k.share.reign.Outranks(c.GetReign()):
 		// The decision is on this region's own disks, the vote still stands and no operator can have
@@ -98,11 +99,30 @@ func (k *keeper) confirm(c *leasepb.Charter) {
 	}
 }
 
+// doubt counts a takeover that may have been forgotten:
+//
+//  1. East dies. West takes over on an operator's word, and writes East's tenants under epoch 2.
+//  2. West comes back from disks that are older than that, and East comes back too.
+//  3. Nothing anywhere records the takeover, and East writes under epoch 1 again.
+//
+// No machine can tell this from a restart of both regions on current disks. So whenever a region restarts
+// while the other has no lease, the reign gains a doubt, and each shard raises its tenants' epochs before it
+// writes again. No lease is granted to a region whose reign is behind, so neither region can miss a doubt.
+func (k *keeper) doubt(c *leasepb.Charter) {
+	if k.farLapsed {
+		c.Reign = c.GetReign().WithDoubts(c.GetReign().GetDoubts() + 1)
+	}
+}
+
 // adopt takes the best reign heard. An attempt belongs to the reign it was made in.
 func (k *keeper) adopt(c *leasepb.Charter) {
 	if k.share.reign.Outranks(c.GetReign()) {
 		mayHoldLeases := c.GetLingering() || c.GetReign().Deposed() != k.region
+		doubts := c.GetReign().GetDoubts()
 		c.Reign, c.Voted, c.Alone = k.share.reign, false, false
+		if doubts > c.GetReign().GetDoubts() {
+			c.Reign = c.GetReign().WithDoubts(doubts) // shards here may have raised for these, and would pass over the next
+		}
 		c.Lingering = mayHoldLeases && c.GetReign().Deposed() == k.region
 		c.Attempt++
 	}
@@ -127,6 +147,7 @@ func (k *keeper) decide(c *leasepb.Charter) {
 		Ruler:      k.region,
 		Reason:     reason,
 		RulerFloor: k.share.floor,
+		Doubts:     c.GetReign().GetDoubts(),
 	}
 }
 

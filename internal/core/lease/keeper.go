@@ -25,6 +25,10 @@ type keeper struct {
 	// farHeard and witnessHeard are when the latest ask that each answered was made.
 	farHeard, witnessHeard machine.Instant
 	witness                *leasepb.WitnessAnswer
+	// farLapsed says that the other region has told this leader that it had lost its lease.
+	farLapsed bool
+	// founding says that this leader found the directory empty, and that the region has had no lease since.
+	founding bool
 
 	// outstanding is the latest moment from which a lease of the other region may count, as far as
 	// this region's own grants go and, once it rules, as far as the witness's go.
@@ -69,6 +73,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation ui
 	if c.GetAttempt() != k.charter.GetAttempt() {
 		k.accused = 0
 	}
+	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
 	k.charter, k.incarnation = c, incarnation
 	k.share.learn(c.GetReign())
 }
@@ -150,7 +155,9 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	if granted {
 		k.outstanding = now
 	}
-	return &leasepb.RegionAnswer{Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes()}
+	return &leasepb.RegionAnswer{
+		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(), Lapsed: now >= k.share.expires && !k.founding,
+	}
 }
 
 // hearRegion takes the other region's answer to an ask of this life.
@@ -160,7 +167,7 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	if asked < k.began {
 		return
 	}
-	k.farHeard = max(k.farHeard, asked)
+	k.farHeard, k.farLapsed = max(k.farHeard, asked), k.farLapsed || a.GetLapsed()
 	if a.GetConcedes() {
 		k.share.extendPresence(asked, length)
 	}

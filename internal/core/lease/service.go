@@ -86,7 +86,7 @@ func (s *Service) Standing() Standing {
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
-		Absent: bulletin.GetAbsent(),
+		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(),
 		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), Witness: witness,
 	}
 }

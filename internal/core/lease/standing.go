@@ -13,6 +13,9 @@ type Standing struct {
 	Reason string
 	// Elected says that it had the witness's vote. Until it reinstates the other, no rival can have that.
 	Elected bool
+	// Doubts counts the times that a takeover may have been lost with a region's disks. A shard may write
+	// only once it has raised its tenants' epochs for every one of them.
+	Doubts uint64
 	// Deposed is the region that was taken over and is not yet reinstated, if any.
 	Deposed pb.Region
 	// Ripe says that this region is the ruler, that its directory is confirmed, and that the

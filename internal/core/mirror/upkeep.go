@@ -69,6 +69,8 @@ func (s *stream) tend(standing lease.Standing) {
 	case due && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
 		takeover := &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason, VouchedIncarnation: s.m.Random() | 1}
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
+	case a.Writable() && a.Outbox.Doubts < standing.Doubts && standing.Deposed != a.Region:
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
 		s.tick(standing)
 	}

@@ -90,8 +90,12 @@ func (a *Account) surrenderTo(b *Account) Verdict {
 // yieldsTo reports whether a shard that has taken over must give way whatever the terms. The twin has
 // trimmed entries that never came here, or that were lost with this region's disks. So its records
 // are the only copy of those writes, while all that this one would give up can still go to the ledger.
+//
+// It gives way too if it has restarted, and the twin has raised its epochs for a doubt that these disks never
+// saw. They were lost with their takeover and have been put back, and the twin has gone on under higher epochs.
 func (a *Account) yieldsTo(b *Account) bool {
-	return a.Phase == Phase_PHASE_SOUND && a.CutOpen() && b.Phase == Phase_PHASE_SOUND && b.trimmedPast(a) && !a.trimmedPast(b)
+	putBack := a.Waiting && b.Outbox.Doubts > a.Outbox.Doubts
+	return a.Phase == Phase_PHASE_SOUND && a.CutOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
 }
 
 func (a *Account) trimmedPast(b *Account) bool { return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed }

@@ -90,8 +90,10 @@ type Log struct {
 	// The offset of the last entry.
 	End uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	// By rising first offset. They outlive the entries that they describe.
-	Spans         []*Span      `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	Strandings    []*Stranding `protobuf:"bytes,4,rep,name=strandings,proto3" json:"strandings,omitempty"`
+	Spans      []*Span      `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	Strandings []*Stranding `protobuf:"bytes,4,rep,name=strandings,proto3" json:"strandings,omitempty"`
+	// The count of doubts that the epochs of its region's tenants allow for, as of its last entry.
+	Doubts        uint64 `protobuf:"varint,10,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Log) GetStrandings() []*Stranding {
 		return x.Strandings
 	}
 	return nil
+}
+
+func (x *Log) GetDoubts() uint64 {
+	if x != nil {
+		return x.Doubts
+	}
+	return 0
 }
 
 // Span is a run of entries written under one incarnation and one term.
@@ -492,14 +501,16 @@ var File_internal_core_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xa0\x01\n" +
+	"'internal/core/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xb8\x01\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
 	"\x05spans\x18\x03 \x03(\v2\x18.homeport.ownership.SpanR\x05spans\x12=\n" +
 	"\n" +
 	"strandings\x18\x04 \x03(\v2\x1d.homeport.ownership.StrandingR\n" +
-	"strandings\"o\n" +
+	"strandings\x12\x16\n" +
+	"\x06doubts\x18\n" +
+	" \x01(\x04R\x06doubts\"o\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +

@@ -79,13 +79,13 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
-		r.hesitate(j, r.errOwnerUnreachable(), r.Lease.Standing().LinkUp)
+		r.hesitate(j, r.errOwnerUnreachable(request), r.Lease.Standing().LinkUp)
 	default:
 		j.out = true
 		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
 			j.out = false
 			if response == nil {
-				r.later(j, r.errOwnerUnreachable())
+				r.later(j, r.errOwnerUnreachable(request))
 			} else {
 				r.respond(j, response)
 			}
@@ -93,9 +93,13 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 	}
 }
 
-func (r *Router) errOwnerUnreachable() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later",
-		r.region.Other().Name(), r.region.Name())
+func (r *Router) errOwnerUnreachable(request *pb.Request) *pb.Error {
+	here, there := r.region.Name(), r.region.Other().Name()
+	if request.GetCreateTenant() != nil {
+		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "only %s can tell whether this name is free, and it cannot be reached from %s; "+
+			"try again once the link is up, or choose another name, or create the tenant in %[1]s with its home there and move it later", there, here)
+	}
+	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s owns the tenant and cannot be reached from %s; write there, or try again later", there, here)
 }
 
 // mayMove is to a move what mayPropose is to every proposal.
@@ -136,7 +140,7 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0
 	}
 	switch {
-	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)):
+	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case r.host.Pressure().DiskFull && request != nil:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; an operator must make room", r.m.Self().Name))

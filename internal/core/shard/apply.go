@@ -138,6 +138,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 		c.vouch(body.Vouch)
 	case *shardpb.Command_Takeover:
 		c.takeOverRegion(body.Takeover)
+	case *shardpb.Command_Doubts:
+		c.raiseForDoubts(body.Doubts)
 	case *shardpb.Command_UndoStep:
 		c.undoStep(body.UndoStep)
 	default:

@@ -88,6 +88,10 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		c.recordLoss(e)
 		c.watchTenants(e.Term)
 		c.restated = true
+		c.account.Outbox.Doubts, c.account.Inbox.Doubts = e.Doubts, e.Doubts // the other region is left no tenant to raise
+	case shardpb.Kind_KIND_RAISE:
+		log := c.account.Log(origin)
+		log.Doubts, c.restated = max(log.Doubts, e.Doubts), true
 	case shardpb.Kind_KIND_REJOIN:
 		c.recordLoss(e)
 	}

@@ -37,6 +37,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 			c.fileReceived(&filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {
 			c.enact(b.Origin, offset, e)
+			c.raiseArrivals(e)
 		}
 	}
 	c.actOn(&filed)

@@ -84,7 +84,9 @@ type Reign struct {
 	// The last term in which the ruler was itself deposed.
 	RulerFloor uint64 `protobuf:"varint,5,opt,name=ruler_floor,json=rulerFloor,proto3" json:"ruler_floor,omitempty"`
 	// It began with the witness's vote, and not on an operator's word.
-	Elected       bool `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`
+	Elected bool `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`
+	// How often a takeover may have been lost with a region's disks, in this term and all before it.
+	Doubts        uint64 `protobuf:"varint,7,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Reign) GetElected() bool {
 		return x.Elected
 	}
 	return false
+}
+
+func (x *Reign) GetDoubts() uint64 {
+	if x != nil {
+		return x.Doubts
+	}
+	return 0
 }
 
 // Charter is the one document in which a directory keeps its region's right to write. It is
@@ -623,7 +632,9 @@ type RegionAnswer struct {
 	Reign   *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
 	Granted bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
 	// The answerer has not taken over, and does not write in defiance of the asker's takeover.
-	Concedes      bool `protobuf:"varint,4,opt,name=concedes,proto3" json:"concedes,omitempty"`
+	Concedes bool `protobuf:"varint,4,opt,name=concedes,proto3" json:"concedes,omitempty"`
+	// The answerer has lost its lease, so it cannot rule out that the asker has taken over from it.
+	Lapsed        bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +693,13 @@ func (x *RegionAnswer) GetGranted() bool {
 func (x *RegionAnswer) GetConcedes() bool {
 	if x != nil {
 		return x.Concedes
+	}
+	return false
+}
+
+func (x *RegionAnswer) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
 	}
 	return false
 }
@@ -1028,7 +1046,7 @@ var File_internal_core_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xb9\x01\n" +
+	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xd1\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x05ruler\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12\x16\n" +
@@ -1038,7 +1056,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"reinstated\x12\x1f\n" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
-	"\aelected\x18\x06 \x01(\bR\aelected\"\xf0\x01\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xf0\x01\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1072,12 +1091,13 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12)\n" +
 	"\x04seen\x18\a \x01(\v2\x15.homeport.lease.StampR\x04seen\x12\x18\n" +
 	"\apresent\x18\b \x01(\bR\apresent\x12\x1a\n" +
-	"\bconcedes\x18\t \x01(\bR\bconcedes\"\x9e\x01\n" +
+	"\bconcedes\x18\t \x01(\bR\bconcedes\"\xb6\x01\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
-	"\bconcedes\x18\x04 \x01(\bR\bconcedes\"\xf8\x02\n" +
+	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
+	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xf8\x02\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +

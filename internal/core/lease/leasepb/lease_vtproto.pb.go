@@ -31,6 +31,7 @@ func (m *Reign) CloneVT() *Reign {
 	r.Reinstated = m.Reinstated
 	r.RulerFloor = m.RulerFloor
 	r.Elected = m.Elected
+	r.Doubts = m.Doubts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,6 +210,7 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Reign = m.Reign.CloneVT()
 	r.Granted = m.Granted
 	r.Concedes = m.Concedes
+	r.Lapsed = m.Lapsed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +344,11 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Elected {
 		i--
@@ -903,6 +910,16 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lapsed {
+		i--
+		if m.Lapsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Concedes {
 		i--
 		if m.Concedes {
@@ -1303,6 +1320,9 @@ func (m *Reign) SizeVT() (n int) {
 	if m.Elected {
 		n += 2
 	}
+	if m.Doubts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1542,6 +1562,9 @@ func (m *RegionAnswer) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Concedes {
+		n += 2
+	}
+	if m.Lapsed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1823,6 +1846,25 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Elected = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			m.Doubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2972,6 +3014,26 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Concedes = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,17 +3,26 @@ package leasepb
 
 import pb "tidewell.dev/homeport/proto/homeportv1"
 
-// Outranks reports whether r supersedes other: by a higher term, then East over West, and then by
-// the reinstatement. A nil reign is below all others.
+// Outranks reports whether r supersedes other: by a higher term, then East over West, then by
+// the reinstatement, and then by more doubts. A nil reign is below all others.
 func (r *Reign) Outranks(other *Reign) bool {
 	switch {
 	case r.GetTerm() != other.GetTerm():
 		return r.GetTerm() > other.GetTerm()
 	case r.GetRuler() != other.GetRuler():
 		return r.GetRuler() == pb.East
+	case r.GetReinstated() != other.GetReinstated():
+		return r.GetReinstated()
 	default:
-		return r.GetReinstated() && !other.GetReinstated()
+		return r.GetDoubts() > other.GetDoubts()
 	}
+}
+
+// WithDoubts returns a copy of the reign with another count of doubts.
+func (r *Reign) WithDoubts(doubts uint64) *Reign {
+	r = r.CloneVT()
+	r.Doubts = doubts
+	return r
 }
 
 // Deposed returns the region that was taken over and is not yet reinstated, if any.

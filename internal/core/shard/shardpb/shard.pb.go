@@ -30,7 +30,7 @@ const (
 	Kind_KIND_CREATION Kind = 1
 	Kind_KIND_MOVE     Kind = 2
 	Kind_KIND_TAKEOVER Kind = 3
-	// The owner goes past the epochs that a stranded rival used.
+	// The owner goes past the epochs that a stranded rival used, or a forgotten takeover may have.
 	Kind_KIND_RAISE      Kind = 4
 	Kind_KIND_RESOLUTION Kind = 5
 	Kind_KIND_REJOIN     Kind = 6
@@ -117,6 +117,7 @@ type Command struct {
 	//	*Command_AbandonedSnapshot
 	//	*Command_Losses
 	//	*Command_ClearLosses
+	//	*Command_Doubts
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// Random. It becomes the shard's, if that has none yet.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
@@ -323,6 +324,15 @@ func (x *Command) GetClearLosses() *ClearLosses {
 	return nil
 }
 
+func (x *Command) GetDoubts() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Doubts); ok {
+			return x.Doubts
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetTokenKey() []byte {
 	if x != nil {
 		return x.TokenKey
@@ -416,6 +426,11 @@ type Command_ClearLosses struct {
 	ClearLosses *ClearLosses `protobuf:"bytes,61,opt,name=clear_losses,json=clearLosses,proto3,oneof"`
 }
 
+type Command_Doubts struct {
+	// The region's count of doubts, for which to raise the tenants' epochs.
+	Doubts uint64 `protobuf:"varint,50,opt,name=doubts,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -447,6 +462,8 @@ func (*Command_AbandonedSnapshot) isCommand_Body() {}
 func (*Command_Losses) isCommand_Body() {}
 
 func (*Command_ClearLosses) isCommand_Body() {}
+
+func (*Command_Doubts) isCommand_Body() {}
 
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
@@ -1375,9 +1392,11 @@ type Entry struct {
 	Term        uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
 	TokenKey    []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a takeover or rejoin.
-	Reason        string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
-	Cut           uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
-	Loss          *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
+	Reason string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	Cut    uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
+	Loss   *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Of a raise or a takeover: the count of doubts that its epochs allow for.
+	Doubts        uint64 `protobuf:"varint,50,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1562,13 @@ func (x *Entry) GetLoss() *homeportv1.LossWindow {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *Entry) GetDoubts() uint64 {
+	if x != nil {
+		return x.Doubts
+	}
+	return 0
 }
 
 // Undo is what a write overwrote.
@@ -2745,7 +2771,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc7\a\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe1\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2767,7 +2793,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x12/\n" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
-	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x1b\n" +
+	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x18\n" +
+	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
@@ -2839,7 +2866,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\x83\x05\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\x9b\x05\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -2860,7 +2887,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\x04R\x03cut\x12+\n" +
-	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\"u\n" +
+	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x16\n" +
+	"\x06doubts\x182 \x01(\x04R\x06doubts\"u\n" +
 	"\x04Undo\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\fR\x06before\x124\n" +
 	"\vlast_origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
@@ -3119,6 +3147,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_AbandonedSnapshot)(nil),
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
+		(*Command_Doubts)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}

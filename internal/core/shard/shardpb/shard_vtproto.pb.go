@@ -207,6 +207,15 @@ func (m *Command_ClearLosses) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_Doubts) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_Doubts)(nil)
+	}
+	r := new(Command_Doubts)
+	r.Doubts = m.Doubts
+	return r
+}
+
 func (m *Delivery) CloneVT() *Delivery {
 	if m == nil {
 		return (*Delivery)(nil)
@@ -536,6 +545,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Term = m.Term
 	r.Reason = m.Reason
 	r.Cut = m.Cut
+	r.Doubts = m.Doubts
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*homeportv1.Op, len(rhs))
 		for k, v := range rhs {
@@ -1422,6 +1432,20 @@ func (m *Command_AbandonedSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0xf1
 	return len(dAtA) - i, nil
 }
+func (m *Command_Doubts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Doubts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
 func (m *Command_Losses) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2303,6 +2327,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Doubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.KeyTaken {
 		i--
@@ -3783,6 +3814,15 @@ func (m *Command_AbandonedSnapshot) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *Command_Doubts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	return n
+}
 func (m *Command_Losses) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4218,6 +4258,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.KeyTaken {
 		n += 3
+	}
+	if m.Doubts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubts))
 	}
 	l = len(m.TokenKey)
 	if l > 0 {
@@ -5336,6 +5379,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_Doubts{Doubts: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -7778,6 +7841,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeyTaken = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			m.Doubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenKey", wireType)
@@ -11149,6 +11231,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_Doubts{Doubts: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -13609,6 +13711,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeyTaken = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			m.Doubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenKey", wireType)

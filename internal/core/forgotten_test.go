@@ -1,0 +1,98 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// epochOfAWrite waits until a region takes a write to the tenant.
+func (c *cluster) epochOfAWrite(region pb.Region, tenant string) (epoch uint64) {
+	c.Helper()
+	c.eventually(region.Name()+" writes "+tenant, func() bool {
+		epoch = c.do(region, put(tenant, "a", "1", "")).GetCommit().GetEpoch()
+		return epoch != 0
+	})
+	return epoch
+}
+
+// demandHigherEpochs writes each tenant through a region, and returns the epochs.
+func (c *cluster) demandHigherEpochs(region pb.Region, than map[string]uint64) map[string]uint64 {
+	c.Helper()
+	epochs := map[string]uint64{}
+	for _, tenant := range []string{"acme", "bolt"} {
+		if epochs[tenant] = c.epochOfAWrite(region, tenant); epochs[tenant] <= than[tenant] {
+			c.Fatalf("%s was written under epoch %d, and then under %d", tenant, than[tenant], epochs[tenant])
+		}
+	}
+	return epochs
+}
+
+// takeOverUnseen has West take over from a dead East, after a freeze that makes it raise its own tenants too.
+func (c *cluster) takeOverUnseen() (epochs map[string]uint64) {
+	c.kill(east)
+	c.freeze(west)
+	c.Run(6 * time.Second)
+	c.thaw(west)
+	c.Run(3 * time.Second)
+	c.must(west, confirmDown(east))
+	c.Run(10 * time.Second)
+	return c.demandHigherEpochs(west, nil)
+}
+
+func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
+	t.Parallel()
+	for name, disksOfWest := range map[string]func(*cluster) []*vfs.MemFS{
+		"empty disks": func(*cluster) []*vfs.MemFS { return nil },
+		"old disks":   func(c *cluster) []*vfs.MemFS { return c.disks(west) },
+		"old disks with a move that is yet to arrive": func(c *cluster) []*vfs.MemFS {
+			c.sever()
+			c.must(west, move(east, "bolt"))
+			c.Run(time.Second)
+			return c.disks(west)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			c.create("acme", east)
+			c.create("bolt", west)
+			old := disksOfWest(c)
+			forgotten := c.takeOverUnseen()
+			c.restartWith(west, old)
+			c.heal()
+			c.start(east)
+			c.demandHigherEpochs(east, forgotten)
+			c.converge()
+		})
+	}
+}
+
+func TestAForgottenTakeoverThatComesBackGivesWay(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	before := c.disks(west)
+	forgotten := c.takeOverUnseen()
+	after := c.disks(west)
+	c.restartWith(west, before)
+	c.start(east)
+	meanwhile := c.demandHigherEpochs(east, forgotten)
+	token := c.must(east, put("acme", "b", "1", "")).GetCommit().Token
+	c.restartWith(west, after)
+	c.converge()
+	c.must(west, get("acme", "b", token))
+	equal(c, "that acme's epoch has not fallen", c.epochOfAWrite(west, "acme") >= meanwhile["acme"], true)
+	filed := slices.ContainsFunc(c.ledger(east), func(item *pb.StrandedWrite) bool { return item.Epoch == forgotten["acme"] })
+	equal(c, "that the forgotten write is in the ledger", filed, true)
+}
+
+func TestOneRegionsRestartRaisesNoEpoch(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.restartWith(east, c.disks(east))
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1)
+}
