@@ -199,6 +199,10 @@ var violations = []struct {
 		s.commit(pb.West, "k1", put("a", "1"), refused(pb.Code_CODE_PRECONDITION_FAILED))
 		s.fault(Rivals, "west")
 	}},
+	{ruleOnce, "a takeover forgets a key, and later loses its disks", func(s *story) {
+		s.commit(pb.West, "k1", put("a", "1"), refused(pb.Code_CODE_PRECONDITION_FAILED))
+		s.fault(LostDisks, "west")
+	}},
 	{ruleOnce, "a repeat is refused", func(s *story) {
 		s.commit(pb.West, "k4", s.a4.Request.GetCommit().Ops[0], refused(pb.Code_CODE_PRECONDITION_FAILED))
 	}},

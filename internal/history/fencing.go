@@ -58,7 +58,11 @@ func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
 	for _, w := range t.writes {
 		// A branch from the very start may be of a creation that was undone, and the tenant created
 		// again need not know of its epoch.
-		if w.line != t.trunk && w.line.fork == 0 || t.doubtful(w.line) {
+		if w.line != t.trunk && w.line.fork == 0 {
+			continue
+		}
+		// After a false word the other region never stopped, so it has no cause to suspect a takeover that is then forgotten.
+		if t.doubtful(w.line) && t.during(FalseWord, w.sent, w.sent) != nil {
 			continue
 		}
 		if ack := w.firstAck(); ack != nil && (began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End) {

@@ -66,13 +66,14 @@ func (t *tenant) checkOnce(in *intent, sharing []*intent) {
 }
 
 // mayHaveBeenStranded reports whether a write that survived may have been unknown to whoever judged
-// a call. Short of a false word or lost disks, that takes a takeover which later lost to a rival. The
-// write's epoch was then the trunk's last, and nothing more was written under it.
+// a call. Short of a false word or disks lost by then, that takes a takeover which later lost to a rival,
+// or was lost with its disks. The write's epoch was then the trunk's last, and nothing more was written under it.
 func (t *tenant) mayHaveBeenStranded(w *write, call *Call) bool {
 	if t.during(FalseWord, call.Start, call.End) != nil || t.during(LostDisks, call.Start, call.End) != nil {
 		return true
 	}
-	return t.rivalMayFollow(call.Start) && !slices.ContainsFunc(t.trunk.writes, func(other *write) bool {
+	undone := t.rivalMayFollow(call.Start) || t.disksLostIn(writerOf(w.epoch).Other(), call.Start)
+	return undone && !slices.ContainsFunc(t.trunk.writes, func(other *write) bool {
 		if other == nil || other.firstAck() == nil {
 			return false
 		}

@@ -92,7 +92,8 @@ func (r *run) planNoRoom(plan *rand.Rand) {
 // planRareDisasters gives a run that has disasters one more, of a kind that chance would seldom put together.
 func (r *run) planRareDisasters(plan *rand.Rand) {
 	if slices.ContainsFunc(r.kinds, func(kind faultKind) bool { return kind.name == "disaster" }) {
-		r.schedule(plan, between(plan, 0, r.duration), faultKind{"unwitnessed_disaster", (*fault).unwitnessedDisaster})
+		r.schedule(plan, between(plan, 0, r.duration), pick(plan,
+			faultKind{"unwitnessed_disaster", (*fault).unwitnessedDisaster}, faultKind{"forgotten_disaster", (*fault).forgottenDisaster}))
 	}
 }
 

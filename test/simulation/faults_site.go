@@ -67,6 +67,7 @@ func (f *fault) loseRegionDisks() {
 	}
 	f.down(f.nodes[f.region]...)
 	f.truth.disksLost[f.region] = f.world.Now()
+	f.forgetTakeovers(f.region)
 	for _, p := range f.nodes[f.region] {
 		p.swapDisk(empty)
 	}

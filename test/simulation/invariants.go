@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type fences struct {
 	ripe map[takeover]time.Duration
 	// latest is each region's highest such term.
 	latest map[pb.Region]uint64
+	// doubts is the count of doubts that each region had when that takeover was ripe.
+	doubts map[pb.Region]uint64
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
 	firstHand []*history.Call
 }
@@ -46,17 +49,24 @@ func (r *run) watch() {
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
 			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
+			r.doubts[p.region()] = v.Standing.Doubts
 		}
-		if v.HoldsLease && v.Standing.Term < r.latest[other] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+		// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
+		madeUpFor := r.regionLost == other && v.Standing.Doubts > r.doubts[other]
+		if v.HoldsLease && v.Standing.Term < r.latest[other] && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 			r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), r.latest[other])
 		}
 	}
 }
 
-// excused reports whether one writer is not promised at that time, because an operator's word was
-// false or a region has forgotten what it decided.
+// excused reports whether one writer is not promised at that time, because an operator's word was false.
 func (r *run) excused(at time.Duration) bool {
-	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Kind != history.Rivals && f.Start <= at })
+	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Kind == history.FalseWord && f.Start <= at })
+}
+
+// forgetTakeovers runs when a region loses its disks. It may use their terms again, later.
+func (f *fences) forgetTakeovers(region pb.Region) {
+	maps.DeleteFunc(f.ripe, func(t takeover, _ time.Duration) bool { return t.from == region.Other() })
 }
 
 // checkFences checks that no stranded write was acknowledged once its takeover was ripe. An answer

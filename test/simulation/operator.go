@@ -70,6 +70,14 @@ func (f *fault) unwitnessedDisaster() {
 	f.stopAndConfirm(f.chance(0.5))
 }
 
+// forgottenDisaster is one whose survivor loses its disks just before the other region is back.
+func (f *fault) forgottenDisaster() {
+	loss := *f
+	loss.kind, loss.region, loss.lasts = "lose_region_disks", f.region.Other(), f.lasts/8
+	f.later(f.lasts/4+6500*time.Millisecond, loss.loseRegionDisks)
+	f.unwitnessedDisaster()
+}
+
 func (f *fault) stopAndConfirm(frozen bool) {
 	const takesEffect = 7 * time.Second
 	nodes := f.nodes[f.region]
