@@ -1,7 +1,9 @@
 package core_test
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +97,29 @@ func TestOneRegionsRestartRaisesNoEpoch(t *testing.T) {
 	c.create("acme", east)
 	c.restartWith(east, c.disks(east))
 	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1)
+}
+
+func TestARestartOfEveryProcessRaisesNoEpoch(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.Run(time.Second) // every node has caught up, so its next start can prove that its disk is current
+	for _, n := range slices.Concat(c.nodes[east], c.nodes[west]) {
+		n.crash()
+	}
+	c.start(east)
+	c.start(west)
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1)
+}
+
+func TestACreationThatIsRefusedInACutSaysWhatToDo(t *testing.T) {
+	c := newCluster(t)
+	c.cut()
+	create := func(region pb.Region, name string) *pb.Error {
+		return c.do(region, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: region}}}).GetError()
+	}
+	for _, name := range []string{"acme", "bolt", "cogs", "dyes"} {
+		inEast, inWest := create(east, name), create(west, name)
+		equal(c, "that just one region creates "+name, (inEast == nil) != (inWest == nil), true)
+		equal(c, "that the other names a way out", strings.Contains(cmp.Or(inEast, inWest).Detail, "choose another name"), true)
+	}
 }

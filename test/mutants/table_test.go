@@ -210,7 +210,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust that no takeover was forgotten",
-		[]edit{{"lease/amend.go", "if k.farLapsed {", "if false {"}},
+		[]edit{{"lease/amend.go", "if k.farLapsed &&", "if false &&"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
 	},
 	{

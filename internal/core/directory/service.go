@@ -151,6 +151,14 @@ func (s *Service) Restart() replica.Restart {
 	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true}
 }
 
+// LossyRestarts counts the restarts of that kind which could not prove that the disks were current.
+func (s *Service) LossyRestarts() uint64 {
+	if s.state == nil {
+		return 0
+	}
+	return s.state.counters.LossyRestarts
+}
+
 // SetLoad names the source of how many requests each copy on this node has served so far.
 func (s *Service) SetLoad(served func() map[replica.GroupID]uint64) { s.agent.served = served }
 

@@ -117,6 +117,9 @@ func (s *state) restart(b keyspace.Batch, r replica.Restart) {
 	if r.Whole {
 		s.counters.RestartNonce = r.Nonce
 	}
+	if r.Whole && r.Lossy {
+		s.counters.LossyRestarts++
+	}
 	doubt := &chart{}
 	for _, g := range s.chart.Groups {
 		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Weight: g.Weight, Unsure: true})

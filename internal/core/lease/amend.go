@@ -95,7 +95,8 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 func (k *keeper) confirm(c *leasepb.Charter) {
 	k.adopt(c)
 	if k.waiting() {
-		c.Incarnation, c.Voted, c.Vouched, c.Alone, c.Lingering = k.incarnation, false, false, false, false
+		c.Incarnation, c.LossyRestarts = k.incarnation, k.lossyRestarts
+		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}
 }
 
@@ -105,11 +106,12 @@ func (k *keeper) confirm(c *leasepb.Charter) {
 //  2. West comes back from disks that are older than that, and East comes back too.
 //  3. Nothing anywhere records the takeover, and East writes under epoch 1 again.
 //
-// No machine can tell this from a restart of both regions on current disks. So whenever a region restarts
-// while the other has no lease, the reign gains a doubt, and each shard raises its tenants' epochs before it
-// writes again. No lease is granted to a region whose reign is behind, so neither region can miss a doubt.
+// No machine can tell this from a power loss in both regions. So whenever a region restarts on disks that
+// it cannot prove current, while the other has no lease, the reign gains a doubt, and each shard raises its
+// tenants' epochs before it writes again. No lease is granted to a region whose reign is behind, so neither
+// region can miss a doubt.
 func (k *keeper) doubt(c *leasepb.Charter) {
-	if k.farLapsed {
+	if k.farLapsed && k.lossyRestarts != k.charter.GetLossyRestarts() {
 		c.Reign = c.GetReign().WithDoubts(c.GetReign().GetDoubts() + 1)
 	}
 }

@@ -19,6 +19,8 @@ type keeper struct {
 	charter *leasepb.Charter
 	// incarnation is the nonce of the directory's last whole restart.
 	incarnation uint64
+	// lossyRestarts counts the whole restarts whose disks were not proved current.
+	lossyRestarts uint64
 
 	// began is when this leadership did. Since awake, no two beats were a Gap apart.
 	began, awake, lastBeat machine.Instant

@@ -66,6 +66,7 @@ func (l *leadership) refresh() {
 		}
 	}
 	l.version = version
+	l.keeper.lossyRestarts = s.directory.LossyRestarts()
 	l.keeper.observe(now, charter, s.directory.Restart().Nonce)
 	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
 }

@@ -1596,7 +1596,9 @@ type Counters struct {
 	DocumentVersion uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
 	AuditRecords    uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Of the last restart in which no voter stayed up.
-	RestartNonce  uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	RestartNonce uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	// How many such restarts could not prove that the disks were current.
+	LossyRestarts uint64 `protobuf:"varint,20,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1657,13 @@ func (x *Counters) GetAuditRecords() uint64 {
 func (x *Counters) GetRestartNonce() uint64 {
 	if x != nil {
 		return x.RestartNonce
+	}
+	return 0
+}
+
+func (x *Counters) GetLossyRestarts() uint64 {
+	if x != nil {
+		return x.LossyRestarts
 	}
 	return 0
 }
@@ -1774,12 +1783,13 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rchart_version\x18\x01 \x01(\x04R\fchartVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
-	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce*=\n" +
+	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x12%\n" +
+	"\x0elossy_restarts\x18\x14 \x01(\x04R\rlossyRestarts*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +

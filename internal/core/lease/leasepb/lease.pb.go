@@ -188,7 +188,9 @@ type Charter struct {
 	// This region rules, and an operator's word stands in for the witness, which could not be had.
 	Alone bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
 	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
-	Lingering     bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
+	Lingering bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
+	// The directory's count of lossy restarts when it was last confirmed.
+	LossyRestarts uint64 `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Charter) GetLingering() bool {
 		return x.Lingering
 	}
 	return false
+}
+
+func (x *Charter) GetLossyRestarts() uint64 {
+	if x != nil {
+		return x.LossyRestarts
+	}
+	return 0
 }
 
 // Stamp names a moment in one life. An answer returns it, which shows that the answer is later.
@@ -1057,7 +1066,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xf0\x01\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\x97\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1066,7 +1075,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
-	"\tlingering\x18\b \x01(\bR\tlingering\"5\n" +
+	"\tlingering\x18\b \x01(\bR\tlingering\x12%\n" +
+	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\"5\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +

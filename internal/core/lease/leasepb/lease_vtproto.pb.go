@@ -56,6 +56,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Vouched = m.Vouched
 	r.Alone = m.Alone
 	r.Lingering = m.Lingering
+	r.LossyRestarts = m.LossyRestarts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -424,6 +425,11 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LossyRestarts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossyRestarts))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Lingering {
 		i--
@@ -1358,6 +1364,9 @@ func (m *Charter) SizeVT() (n int) {
 	if m.Lingering {
 		n += 2
 	}
+	if m.LossyRestarts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossyRestarts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2089,6 +2098,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lingering = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossyRestarts", wireType)
+			}
+			m.LossyRestarts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossyRestarts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
