@@ -206,3 +206,23 @@ func (c *cluster) thaw(region pb.Region) {
 		n.machine.Resume()
 	}
 }
+
+func TestARegionSaysWhenItRestsOnAnOperatorsWord(t *testing.T) {
+	c := newCluster(t, twoSites)
+	warns := func(region pb.Region, of string) bool {
+		return strings.Contains(strings.Join(c.status(region).Alarms, "\n"), of)
+	}
+	c.cut()
+	c.freeze(east)
+	c.must(west, confirmDown(east))
+	c.Run(10 * time.Second)
+	c.thaw(east)
+	c.Run(3 * time.Second)
+	equal(c, "that West warns of the word", warns(west, "took over on an operator's word"), true)
+	equal(c, "that East says why it waits", warns(east, "was down for some seconds"), true)
+	c.must(east, vouch("region"))
+	c.Run(time.Second)
+	equal(c, "that East warns of the word", warns(east, "an operator vouched"), true)
+	c.reunite()
+	equal(c, "that either still warns", warns(east, "operator") || warns(west, "operator"), false)
+}
