@@ -10,6 +10,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Lag as a proof](lag-as-a-proof.md): one bound in place of five corrections, and what to say when nothing is known
 - [Leases and fencing tokens](leases-and-fencing.md): why an epoch alone cannot stop a stale region
 - [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
+- [Which exceptions to one writer could be closed](what-no-design-can-do.md): presence, doubts, and why the rest must stand
 - [A takeover in six seconds](takeover-timing.md): overlapping the silence with the wait for a lease's end
 - [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
 - [A replay undoes nothing](a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
