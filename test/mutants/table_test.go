@@ -77,7 +77,7 @@ var mutants = []mutant{
 	},
 	{
 		"re-seed the only copy from empty disks",
-		[]edit{{"ownership/meet.go", "b.trimmedPast(a) && !a.trimmedPast(b)", "false"}},
+		[]edit{{"ownership/meet.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
 		catcher{"internal/core", "TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy"},
 	},
 	{
@@ -160,7 +160,7 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)):", "case false:"}},
+		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) ||", "case"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
