@@ -72,6 +72,13 @@ func TestATokenBehindABacklogIsReadInTheOtherRegion(t *testing.T) {
 	began := c.Now()
 	c.readsFrom(west, c.next(east), get("acme", "a", token), "1")
 	equal(c, "it waited though the lag was longer than its wait", c.Now()-began > time.Second/2, false)
+
+	c.restartWith(west, c.disks(west)) // its next token has a key that East has yet to receive
+	c.Run(5 * time.Second)
+	token = c.must(west, put("acme", "a", "2", "")).GetCommit().Token
+	for _, n := range c.nodes[east] {
+		c.readsFrom(west, n, get("acme", "a", token), "2")
+	}
 	c.cut()
 	c.expect(pb.Code_CODE_NOT_CAUGHT_UP, east, get("acme", "a", token))
 }

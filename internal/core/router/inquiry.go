@@ -42,6 +42,8 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 // fits none was lost with the disks that held its key, or is forged and named no write to begin with.
 func (r *Router) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	switch origin, strange := s.StrangeToken(j.GetRequest()); {
+	case origin != r.region && r.Mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.passRemote(j, notYet):
+		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
 		r.askFar(probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
