@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func TestADrainKeepsItsDeadline(t *testing.T) {
+func TestADrainIsCountedAcrossAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	killLeader := func(region pb.Region) func(*cluster) {
 		return func(c *cluster) {
@@ -19,7 +19,6 @@ func TestADrainKeepsItsDeadline(t *testing.T) {
 	for name, upset := range map[string]func(*cluster){
 		"when its leader dies":        killLeader(east),
 		"when the twin's leader dies": killLeader(west),
-		"when its region restarts":    func(c *cluster) { c.restartWith(east, c.disks(east)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, manualFailover)

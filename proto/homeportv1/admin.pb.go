@@ -1566,7 +1566,7 @@ type ShardStatus struct {
 	RaftTerm      uint64 `protobuf:"varint,15,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// Whose takeover began the term. Rivals may have used the same number.
 	Ruler Region `protobuf:"varint,16,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
-	// How long it has been catching up, under any leader. The pace rises so that this ends within 250 s.
+	// How long it has been working off a backlog, under any leader.
 	DrainingSeconds float64 `protobuf:"fixed64,17,opt,name=draining_seconds,json=drainingSeconds,proto3" json:"draining_seconds,omitempty"`
 	LossesOpen      uint64  `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	// As in StatusResponse and Link. The estimate is for all the shards that share this one's leader.

@@ -9,8 +9,8 @@
 //   - What the other region's clients are writing now.
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
-// The second and the last use spare capacity. Each has a pace, which follows the latency of the
-// first (comfort.go).
+// The second and the last use spare capacity. The second has a pace, which follows the latency of the
+// first (comfort.go). The last has a fixed share of every round of Raft (share.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
@@ -59,6 +59,7 @@ type Control struct {
 	contended bool    // since then, something found a window full or a pace spent
 	strained  bool
 	reviewed  machine.Instant
+	wrote     machine.Instant // when a client's write last asked to be admitted
 }
 
 // Conditions is what admission must be told of its node.
@@ -71,7 +72,7 @@ type Conditions struct {
 func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
-	c.Live, c.Spare = &Lane{control: c}, c.pacedLane()
+	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
 	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane()}
 	return c
 }
@@ -94,6 +95,5 @@ func (c *Control) finish(cost Cost) {
 	if c.strained {
 		factor = hardestBrake
 	}
-	c.Spare.adjust(factor, elapsed)
 	c.writes.excess.adjust(factor, elapsed)
 }

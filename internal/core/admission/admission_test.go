@@ -177,7 +177,6 @@ func TestOthersHardlyFeelWhatUsesSpareCapacity(t *testing.T) {
 	for name, start := range map[string]func(*node) *traffic{
 		"a flood":      func(n *node) *traffic { return n.offer("hog", 1, 2*capacity, 1) },
 		"bulk imports": func(n *node) *traffic { return n.offer("hog", 4, 2*capacity/100, 100) },
-		"a drain":      (*node).drain,
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode()
@@ -196,6 +195,20 @@ func TestOthersHardlyFeelWhatUsesSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestAWriteWaitsBehindOneShareOfADrainAtMost(t *testing.T) {
+	n := newNode()
+	n.perUnit = 8 * time.Microsecond // as measured: an entry is cheaper to apply than a write is to make
+	others := n.offer("t", 1000, capacity/10, 1)
+	n.settle(others)
+	usual, drain := others.p99(), n.drain()
+	if n.settle(others, drain); others.shed > 0 || others.p99() > usual*3/2 {
+		t.Errorf("their p99 went from %v to %v, and %d were shed", usual, others.p99(), others.shed)
+	}
+	if drain.served() < capacity {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
 func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 	n := newNode()
 	drain := n.drain()
@@ -203,26 +216,34 @@ func TestADrainYieldsToAStrainedStoreButNeverStops(t *testing.T) {
 		t.Errorf("an idle node drained %d a second", drain.served())
 	}
 	n.conditions.Strained = true
-	if n.settle(drain); drain.served() < slowestPace*9/10 || drain.served() > slowestPace*11/10 {
+	if n.settle(drain); drain.served() < capacity/8 || drain.served() > capacity/2 {
 		t.Errorf("a strained node drained %d a second", drain.served())
-	}
-	const owed = 13_000
-	n.Spare.Owe(owed)
-	if n.settle(drain); drain.served()*11/10 < owed {
-		t.Errorf("with a large backlog it drained %d a second", drain.served())
 	}
 }
 
-func TestTheQuietOfACutIsNotWhatADrainIsHeldTo(t *testing.T) {
+// Clients that are slower than they once were, for reasons of their own, must not be taken for a drain's victims.
+func TestADrainIsNotBlamedForWhatItDidNotDo(t *testing.T) {
+	n := newNode()
+	n.offer("t", 1000, capacity/10, 1)
+	n.settle()
+	n.roundTrip *= 3
+	drain := n.drain()
+	if n.settle(drain); drain.served() < capacity/3 {
+		t.Errorf("it drained %d a second", drain.served())
+	}
+}
+
+func TestTheQuietOfACutIsNotWhatAnImportIsHeldTo(t *testing.T) {
 	n := newNode()
 	n.offer("t", 1000, capacity/10, 1)
 	n.settle()
 	n.conditions.Cut, n.roundTrip = true, roundTrip/2
 	n.settle()
 	n.conditions.Cut, n.roundTrip = false, roundTrip
-	drain := n.drain()
-	if n.settle(drain); drain.served() < capacity/3 {
-		t.Errorf("it drained %d a second", drain.served())
+	const records = 80
+	imports := n.offer("hog", 4, capacity/records, records)
+	if n.settle(imports); imports.served()*records < capacity/3 {
+		t.Errorf("%d records were imported a second", imports.served()*records)
 	}
 }
 

@@ -44,7 +44,7 @@ func (c *comfort) observe(latency time.Duration) {
 // review ends a period, and returns what to multiply the pace by.
 //
 // What is usual is learned by the same rule as the pace, only more slowly. So it is the bound at
-// which a node's everyday stalls would just hold the pace steady, and they are not blamed on a drain.
+// which a node's everyday stalls would just hold the pace steady, and they are not blamed on a flood.
 func (c *comfort) review(calm, cut bool) float64 {
 	was := *c
 	c.writes, c.unusual, c.slow, c.cut = 0, 0, 0, cut

@@ -6,18 +6,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Paces, in cost a second.
-const (
-	// A backlog is a risk too. So whatever clients feel, the pace is at least slowestPace, and up to
-	// mostOwedPace it is what the backlogs' deadlines call for.
-	slowestPace  = 2500
-	mostOwedPace = 48_000
-	// restingPace is where a lane starts from. It is for a whole cell, whose shards have one leader.
-	restingPace = 30_000
-	// burst is how much unused time a lane may save up.
-	burst = 10 * time.Millisecond
-)
-
 // Lane gives turns, in order, to those who wait for it. Each waits for one turn at a time, so they
 // go round, and the line is no longer than there are shards and tenants with work.
 type Lane struct {
@@ -26,14 +14,12 @@ type Lane struct {
 	flying  Cost
 	serving bool
 
-	pace  float64         // zero for no limit
-	paid  machine.Instant // when all that has begun will have been paid for
-	owed  float64         // a pace
-	armed bool
-	begun Cost // since the last review
+	// yields says that the lane keeps to a share while clients write (share.go).
+	yields bool
+	// began is when the latest work did, and notBefore is the soonest that more may.
+	began, notBefore machine.Instant
+	armed            bool
 }
-
-func (c *Control) pacedLane() *Lane { return &Lane{control: c, pace: restingPace} }
 
 // Await calls turn once the lane has room, perhaps at once. If turn still has work, it calls Begin.
 func (l *Lane) Await(turn func()) {
@@ -42,32 +28,24 @@ func (l *Lane) Await(turn func()) {
 }
 
 // Begin counts work as under way, until End is called with the same cost.
-func (l *Lane) Begin(cost Cost) { l.beginAt(l.pace, cost) }
-
-func (l *Lane) beginAt(pace float64, cost Cost) {
-	l.flying += cost
-	if pace != 0 {
-		l.begun += cost
-		l.paid = max(l.paid, l.control.m.Now().Add(-burst)).Add(time.Duration(float64(cost) / pace * float64(time.Second)))
-	}
-}
+func (l *Lane) Begin(cost Cost) { l.flying, l.began = l.flying+cost, l.control.m.Now() }
 
 // End is called once the work is applied, or given up.
 func (l *Lane) End(cost Cost) {
 	l.flying -= cost
+	if l.yields {
+		l.rest(cost)
+	}
 	l.control.finish(cost)
 	l.serve()
 }
-
-// Owe says what pace would work off the present backlogs by their deadlines.
-func (l *Lane) Owe(pace float64) { l.owed = pace }
 
 func (l *Lane) serve() {
 	if l.serving {
 		return
 	}
 	l.serving = true
-	for len(l.line) > 0 && l.flying < l.control.window && l.due() {
+	for len(l.line) > 0 && l.flying < l.window() && l.due() {
 		pop(&l.line)()
 	}
 	l.serving = false
@@ -76,10 +54,10 @@ func (l *Lane) serve() {
 	}
 }
 
-// due reports whether the pace allows more now, and otherwise sees that the lane is served when it does.
+// due reports whether more may begin now, and otherwise sees that the lane is served when it may.
 func (l *Lane) due() bool {
 	m := l.control.m
-	wait := l.paid.Sub(m.Now())
+	wait := l.notBefore.Sub(m.Now())
 	if wait > 0 && !l.armed {
 		l.armed = true
 		m.After(max(wait, time.Millisecond), func() {
@@ -88,17 +66,6 @@ func (l *Lane) due() bool {
 		})
 	}
 	return wait <= 0
-}
-
-// adjust multiplies the pace. A pace that was not used says nothing of what the node can bear, so it
-// is never left far above what was.
-func (l *Lane) adjust(factor float64, elapsed time.Duration) {
-	if l.begun+l.flying == 0 && len(l.line) == 0 {
-		factor = max(factor, 1) // whatever slowed the clients, it was not this lane
-	}
-	used := float64(l.begun) / elapsed.Seconds()
-	l.pace = max(slowestPace, min(l.owed, mostOwedPace), min(l.pace*factor, max(restingPace, 2*used)))
-	l.begun = 0
 }
 
 func pop[T any](line *[]T) (first T) {

@@ -50,7 +50,7 @@ type writes struct {
 	tenants map[string]*tenant // with anything waiting or under way
 	line    []*tenant          // whose next write fits their allowance
 	flying  Cost
-	excess  *Lane // for the other tenants
+	excess  *pacedLane // for the other tenants
 
 	standing machine.Instant // since when the line has not been empty, or zero
 	serving  bool
@@ -73,6 +73,7 @@ type waiter struct {
 // Write admits or sheds a tenant's write, by its deadline and perhaps at once.
 func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
+	c.wrote = c.m.Now()
 	t := w.tenants[name]
 	if t == nil {
 		t = &tenant{name: name}

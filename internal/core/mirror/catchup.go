@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,9 +41,21 @@ func (k *marks) followReturn(now machine.Instant) {
 	}
 }
 
+// draining returns how long the replica has been working off a backlog. Followers keep count too, for
+// the day that they lead.
+func (k *marks) draining(now machine.Instant) time.Duration {
+	return now.Sub(cmp.Or(k.drainBegan, now))
+}
+
 func (mr *Mirror) followCatchUp(now machine.Instant) {
+	linked := mr.lease.Standing().LinkUp
 	for _, k := range mr.copies {
 		k.followReturn(now)
+		if linked && k.lag(now) >= normalLag {
+			k.drainBegan = cmp.Or(k.drainBegan, now)
+		} else {
+			k.drainBegan = 0
+		}
 	}
 	var missing uint64
 	for _, s := range mr.streams {

@@ -27,6 +27,8 @@ type marks struct {
 	received, delivered trail
 	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).
 	returning bool
+	// drainBegan is since when lag has been long though the other region answers, or zero.
+	drainBegan machine.Instant
 }
 
 func (k *marks) receive(m mark) { k.received.add(m, k.shard.Account().Inbox) }

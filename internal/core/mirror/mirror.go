@@ -70,7 +70,6 @@ type Mirror struct {
 	failedUntil map[replica.GroupID]machine.Instant
 	bodies      bodies
 	forecast    forecast
-	pulsed      machine.Instant
 	far         *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
 	uploads     *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
 	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
@@ -81,7 +80,7 @@ type Mirror struct {
 func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
-		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m}, pulsed: m.Now(),
+		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},
 	}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
@@ -141,16 +140,11 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 }
 
 func (mr *Mirror) pulse() {
-	standing, now := mr.lease.Standing(), mr.m.Now()
-	elapsed := now.Sub(mr.pulsed)
-	mr.pulsed = now
-	var owed float64
+	standing := mr.lease.Standing()
 	for _, s := range slices.Clone(mr.streams) {
 		s.pulse(standing)
-		owed += s.owed(elapsed)
 	}
-	mr.admission.Spare.Owe(owed)
-	mr.followCatchUp(now)
+	mr.followCatchUp(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
 }
 
@@ -166,10 +160,11 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report.LagSeconds = mr.copies[sh.ID].lag(mr.m.Now()).Seconds()
 	report.CatchingUp = mr.copies[sh.ID].catchingUp()
 	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
+	report.DrainingSeconds = mr.copies[sh.ID].draining(mr.m.Now()).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
 		report.Linked = s.heardWithin(lostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
-		report.MissingEvents, report.DrainingSeconds = s.missing(), s.drain.spent.Seconds()
+		report.MissingEvents = s.missing()
 		report.Settled = s.settled()
 	}
 	return report

@@ -19,8 +19,8 @@ const (
 //
 // It is the receiver that paces a drain, since its clients are those who feel it. It holds batches
 // until they are admitted, and the sender's window does the rest. As many entries as the twin's
-// clients are writing go by the live lane, and only the others by spare capacity. So however slow
-// the pace, a backlog shrinks.
+// clients are writing go by the live lane, and only the others by spare capacity. So however little
+// is spare, a backlog shrinks.
 type receiver struct {
 	held     []*shardpb.Batch
 	heldSize int
@@ -31,8 +31,6 @@ type receiver struct {
 	// fresh counts the entries that the twin was seen to write, less those that went by the live lane.
 	fresh uint64
 	seen  mark
-
-	drain drain
 
 	// acknowledged is the end of the inbox as the twin was last told.
 	acknowledged uint64
@@ -107,8 +105,6 @@ func (s *stream) proposeHeld(lane *admission.Lane) {
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
-	s.drain.entries, s.drain.cost = s.drain.entries+len(batch.Entries), s.drain.cost+cost
-	batch.Drain = s.drain.encode()
 	lane.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
 		s.proposals--

@@ -61,7 +61,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 		mirror: mr, m: mr.m, shard: sh, marks: mr.copies[sh.ID],
 		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account()),
 	}
-	s.ticked, s.drain = now, drainOf(sh.State().Drain)
+	s.ticked = now
 	s.stall = stall{movedAt: now, fedAt: now}
 	s.resetSender()
 	return s

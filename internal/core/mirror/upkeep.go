@@ -96,7 +96,7 @@ func (s *stream) tick(standing lease.Standing) {
 	now, a := s.m.Now(), s.shard.Account()
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
-		Delivered: s.delivered, Drain: s.drain.encode(),
+		Delivered: s.delivered,
 	}
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.

@@ -17,7 +17,6 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 	c.restated = true
 	state.AgeMs += t.ElapsedMs
-	state.Drain = t.Drain
 	logged := t.LoggedBytes
 	if n := len(state.Milestones); n > 0 {
 		logged += state.Milestones[n-1].LoggedBytes

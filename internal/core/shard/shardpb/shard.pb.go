@@ -725,9 +725,7 @@ type Batch struct {
 	// The term that stranded all these entries, if one did.
 	StrandedBy uint64 `protobuf:"varint,5,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// Each an Entry.
-	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Added by the receiver.
-	Drain         *Drain `protobuf:"bytes,7,opt,name=drain,proto3" json:"drain,omitempty"`
+	Entries       [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,75 +802,6 @@ func (x *Batch) GetEntries() [][]byte {
 	return nil
 }
 
-func (x *Batch) GetDrain() *Drain {
-	if x != nil {
-		return x.Drain
-	}
-	return nil
-}
-
-// Drain is how far the shard has got with a backlog, for its next leader. It is unset if there is none.
-type Drain struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	SpentMs uint64                 `protobuf:"varint,2,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
-	// The entries that are yet to arrive.
-	Left          uint64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Drain) Reset() {
-	*x = Drain{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Drain) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Drain) ProtoMessage() {}
-
-func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
-func (*Drain) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Drain) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Drain) GetSpentMs() uint64 {
-	if x != nil {
-		return x.SpentMs
-	}
-	return 0
-}
-
-func (x *Drain) GetLeft() uint64 {
-	if x != nil {
-		return x.Left
-	}
-	return 0
-}
-
 // Tick is how time reaches a shard: as much as its leader saw pass.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -884,7 +813,6 @@ type Tick struct {
 	// What the outbox grew by meanwhile, if the other region was out of reach, and how much it may hold for a deposed one.
 	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	Drain       *Drain `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
 	// What both logs grew by meanwhile, and how much the replay window may hold.
 	LoggedBytes   uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	WindowBytes   uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
@@ -894,7 +822,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +834,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +847,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -964,13 +892,6 @@ func (x *Tick) GetBudgetBytes() uint64 {
 	return 0
 }
 
-func (x *Tick) GetDrain() *Drain {
-	if x != nil {
-		return x.Drain
-	}
-	return nil
-}
-
 func (x *Tick) GetLoggedBytes() uint64 {
 	if x != nil {
 		return x.LoggedBytes
@@ -996,7 +917,7 @@ type Meet struct {
 
 func (x *Meet) Reset() {
 	*x = Meet{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +929,7 @@ func (x *Meet) String() string {
 func (*Meet) ProtoMessage() {}
 
 func (x *Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +942,7 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meet.ProtoReflect.Descriptor instead.
 func (*Meet) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Meet) GetTwin() *ownership.Account {
@@ -1048,7 +969,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +981,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +994,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1095,7 +1016,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1028,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1041,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1156,7 +1077,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1089,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1102,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndoStep) GetBallast() []byte {
@@ -1215,7 +1136,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1148,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1161,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1296,7 +1217,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1229,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1242,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1403,7 +1324,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1336,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1349,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1586,7 +1507,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1519,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1532,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1651,7 +1572,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1584,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1597,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1742,7 +1663,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1675,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1688,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1815,7 +1736,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1748,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1761,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -1908,7 +1829,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1841,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1854,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -1978,7 +1899,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +1911,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +1924,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2040,7 +1961,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +1973,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +1986,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2099,7 +2020,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2032,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2045,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2161,8 +2082,6 @@ type State struct {
 	Milestones        []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	ReceiptGeneration uint32       `protobuf:"varint,8,opt,name=receipt_generation,json=receiptGeneration,proto3" json:"receipt_generation,omitempty"`
 	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
-	// As of the last batch or tick.
-	Drain *Drain `protobuf:"bytes,42,opt,name=drain,proto3" json:"drain,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -2189,7 +2108,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2120,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2133,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -2313,13 +2232,6 @@ func (x *State) GetGenerationBeganMs() uint64 {
 		return x.GenerationBeganMs
 	}
 	return 0
-}
-
-func (x *State) GetDrain() *Drain {
-	if x != nil {
-		return x.Drain
-	}
-	return nil
 }
 
 func (x *State) GetCommon() uint64 {
@@ -2426,7 +2338,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2350,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2363,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2500,7 +2412,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2424,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2437,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2562,7 +2474,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2486,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2499,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2629,7 +2541,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2553,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2566,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2680,7 +2592,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2604,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2617,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -2725,7 +2637,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2649,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2662,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -2816,7 +2728,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"V\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xe0\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xb3\x01\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2824,12 +2736,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\x12+\n" +
-	"\x05drain\x18\a \x01(\v2\x15.homeport.shard.DrainR\x05drain\"J\n" +
-	"\x05Drain\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
-	"\bspent_ms\x18\x02 \x01(\x04R\aspentMs\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\x04R\x04left\"\xaf\x02\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\x82\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2838,8 +2745,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x1d\n" +
 	"\n" +
 	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
-	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12+\n" +
-	"\x05drain\x18\b \x01(\v2\x15.homeport.shard.DrainR\x05drain\x12!\n" +
+	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12!\n" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\"K\n" +
 	"\x04Meet\x12/\n" +
@@ -2933,7 +2839,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xde\b\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xb1\b\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
@@ -2950,8 +2856,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
 	"milestones\x12-\n" +
 	"\x12receipt_generation\x18\b \x01(\rR\x11receiptGeneration\x12.\n" +
-	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12+\n" +
-	"\x05drain\x18* \x01(\v2\x15.homeport.shard.DrainR\x05drain\x12\x16\n" +
+	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -3023,7 +2928,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                         // 0: homeport.shard.Kind
 	(*Command)(nil),                   // 1: homeport.shard.Command
@@ -3032,97 +2937,93 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Move)(nil),                      // 4: homeport.shard.Move
 	(*Resolve)(nil),                   // 5: homeport.shard.Resolve
 	(*Batch)(nil),                     // 6: homeport.shard.Batch
-	(*Drain)(nil),                     // 7: homeport.shard.Drain
-	(*Tick)(nil),                      // 8: homeport.shard.Tick
-	(*Meet)(nil),                      // 9: homeport.shard.Meet
-	(*Vouch)(nil),                     // 10: homeport.shard.Vouch
-	(*Takeover)(nil),                  // 11: homeport.shard.Takeover
-	(*UndoStep)(nil),                  // 12: homeport.shard.UndoStep
-	(*Salvage)(nil),                   // 13: homeport.shard.Salvage
-	(*Seed)(nil),                      // 14: homeport.shard.Seed
-	(*Entry)(nil),                     // 15: homeport.shard.Entry
-	(*Undo)(nil),                      // 16: homeport.shard.Undo
-	(*Handover)(nil),                  // 17: homeport.shard.Handover
-	(*Resolution)(nil),                // 18: homeport.shard.Resolution
-	(*Item)(nil),                      // 19: homeport.shard.Item
-	(*Watch)(nil),                     // 20: homeport.shard.Watch
-	(*WatchPeriod)(nil),               // 21: homeport.shard.WatchPeriod
-	(*Fork)(nil),                      // 22: homeport.shard.Fork
-	(*Namesakes)(nil),                 // 23: homeport.shard.Namesakes
-	(*State)(nil),                     // 24: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 25: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 26: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 27: homeport.shard.Milestone
-	(*LossRecord)(nil),                // 28: homeport.shard.LossRecord
-	(*Losses)(nil),                    // 29: homeport.shard.Losses
-	(*ClearLosses)(nil),               // 30: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),  // 31: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 32: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 33: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 34: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 35: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 36: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 37: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),           // 38: homeport.v1.Loss
+	(*Tick)(nil),                      // 7: homeport.shard.Tick
+	(*Meet)(nil),                      // 8: homeport.shard.Meet
+	(*Vouch)(nil),                     // 9: homeport.shard.Vouch
+	(*Takeover)(nil),                  // 10: homeport.shard.Takeover
+	(*UndoStep)(nil),                  // 11: homeport.shard.UndoStep
+	(*Salvage)(nil),                   // 12: homeport.shard.Salvage
+	(*Seed)(nil),                      // 13: homeport.shard.Seed
+	(*Entry)(nil),                     // 14: homeport.shard.Entry
+	(*Undo)(nil),                      // 15: homeport.shard.Undo
+	(*Handover)(nil),                  // 16: homeport.shard.Handover
+	(*Resolution)(nil),                // 17: homeport.shard.Resolution
+	(*Item)(nil),                      // 18: homeport.shard.Item
+	(*Watch)(nil),                     // 19: homeport.shard.Watch
+	(*WatchPeriod)(nil),               // 20: homeport.shard.WatchPeriod
+	(*Fork)(nil),                      // 21: homeport.shard.Fork
+	(*Namesakes)(nil),                 // 22: homeport.shard.Namesakes
+	(*State)(nil),                     // 23: homeport.shard.State
+	(*TakeoverRecord)(nil),            // 24: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),               // 25: homeport.shard.OrderRecord
+	(*Milestone)(nil),                 // 26: homeport.shard.Milestone
+	(*LossRecord)(nil),                // 27: homeport.shard.LossRecord
+	(*Losses)(nil),                    // 28: homeport.shard.Losses
+	(*ClearLosses)(nil),               // 29: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),  // 30: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),            // 31: homeport.v1.Region
+	(*homeportv1.ResolveRequest)(nil), // 32: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),         // 33: homeport.ownership.Account
+	(*homeportv1.Op)(nil),             // 34: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),     // 35: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),     // 36: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),           // 37: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	31, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	30, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	5,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	8,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	9,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
-	10, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	11, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
-	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	29, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	30, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	7,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	8,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	9,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	10, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	11, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
+	12, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	13, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	28, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	29, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	2,  // 14: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	32, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	32, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	33, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	32, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	7,  // 19: homeport.shard.Batch.drain:type_name -> homeport.shard.Drain
-	7,  // 20: homeport.shard.Tick.drain:type_name -> homeport.shard.Drain
-	34, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	15, // 22: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	32, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	24, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 25: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	35, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	16, // 27: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	17, // 28: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	18, // 29: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	36, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	32, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	32, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	32, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	32, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	32, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	37, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	15, // 37: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	32, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	37, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	21, // 40: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	22, // 41: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	34, // 42: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	25, // 43: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	26, // 44: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	28, // 45: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	27, // 46: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	7,  // 47: homeport.shard.State.drain:type_name -> homeport.shard.Drain
-	36, // 48: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	36, // 49: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	38, // 50: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	28, // 51: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	31, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	32, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	31, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	33, // 19: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	14, // 20: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	31, // 21: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	23, // 22: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 23: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	34, // 24: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	15, // 25: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	16, // 26: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	17, // 27: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	35, // 28: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	31, // 29: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	31, // 30: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	31, // 31: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	31, // 32: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	31, // 33: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	36, // 34: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	14, // 35: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	31, // 36: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	36, // 37: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	20, // 38: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	21, // 39: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	33, // 40: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	24, // 41: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	25, // 42: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	27, // 43: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	26, // 44: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	35, // 45: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	35, // 46: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	37, // 47: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	27, // 48: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3149,14 +3050,14 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_ClearLosses)(nil),
 		(*Command_Doubts)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

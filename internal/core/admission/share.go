@@ -1,0 +1,41 @@
+package admission
+
+import "time"
+
+// What can wait has no pace. It may have a fixed amount under way, its share, and starts more as that is
+// applied. So it gets one share for each round of Raft, and a client's write, which takes one round too,
+// never waits behind more than one. Whatever slows the rounds slows it in proportion: clients' load, a slow
+// follower, a busy disk. Nothing is learned, so nothing that has happened earlier can hold it back.
+const (
+	// share is about two milliseconds of a loop. At a round of 6 ms that is 40,000 entries a second.
+	share Cost = 256
+	// strainedSlowing is how many times slower it goes while the store falls behind, which rounds do not show.
+	strainedSlowing = 4
+	// longestRest keeps a round that was stalled from being multiplied.
+	longestRest = time.Second
+)
+
+// window is what the lane may have under way. With no client to yield to, that is all that the node can do.
+func (l *Lane) window() Cost {
+	if l.yields && l.control.clientsWrite() {
+		return share
+	}
+	return l.control.window
+}
+
+func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
+
+// rest holds the lane back after a piece of work that was larger than the share, such as a step of an undo.
+// Such a piece cannot be split, so one of eight shares is followed by a pause of seven times what it took.
+func (l *Lane) rest(cost Cost) {
+	slowing := 1.0
+	if l.control.clientsWrite() {
+		slowing = max(1, float64(cost)/float64(share))
+	}
+	if l.control.strained {
+		slowing *= strainedSlowing
+	}
+	now := l.control.m.Now()
+	pause := time.Duration(float64(now.Sub(l.began)) * (slowing - 1))
+	l.notBefore = max(l.notBefore, now.Add(min(pause, longestRest)))
+}
