@@ -42,6 +42,8 @@ var findings = []finding{
 		func(r, _ *status) bool { return r.State == "rejoining" }},
 	{"disk-filling", "%[1]s has a full disk, and refuses some writes.",
 		func(r, _ *status) bool { return diskFull(r) }},
+	{"tenants-in-transit", "%s lost %s in the middle of a move, and some tenants may have no writer.",
+		func(r, _ *status) bool { return r.TenantsInTransit > 0 }},
 	{"link-cut", "%s cannot reach %s. If both serve, do not fail over.",
 		func(r, _ *status) bool { return !r.GetLink().GetUp() }},
 	{"region-back", "%s and %s are finishing a rejoin; they need only time.",

@@ -17,6 +17,9 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 		{"a node is down", "disk-lost", true, func(east, _ *status) { east.NodesSilent = []string{"east-1"} }},
 		{"the witness is gone", "witness-gone", true, func(_, west *status) { west.Witness = "down" }},
 		{"writes may have been lost", "possible-loss", true, func(_, west *status) { west.LossesOpen = 1 }},
+		{"a cut caught a move", "tenants-in-transit", false, func(east, west *status) {
+			east.Link.Up, west.Link.Up, west.TenantsInTransit = false, false, 1
+		}},
 		{"a disk is full", "disk-filling", false, func(_, west *status) { west.Alarms = []string{"the disk of west-0 is nearly full"} }},
 		{"shards wait for an absent node", "disk-lost", false, func(east, west *status) {
 			takenOver(east, west)

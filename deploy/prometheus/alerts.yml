@@ -43,6 +43,14 @@ groups:
           summary: "{{ $labels.site }} does not hear the other region."
           runbook: docs/runbooks/link-cut.md
 
+      - alert: HomeportTenantsInTransit
+        expr: max by (site) (homeport_region_tenants_in_transit) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} tenants that {{ $labels.site }} was handing over may have no writer."
+          runbook: docs/runbooks/tenants-in-transit.md
+
       - alert: HomeportLagHigh
         expr: min by (site) (homeport_region_lag_seconds) > 5 and max by (site) (homeport_region_link_up) == 1
         for: 10m

@@ -44,6 +44,18 @@ tests:
             exp_annotations: {summary: "Acknowledged writes may have been lost, in 48 loss windows.", runbook: docs/runbooks/possible-loss.md}
       - {eval_time: 11m, alertname: HomeportPossibleLoss}
 
+  - name: a cut catches a move
+    interval: 1m
+    input_series:
+      - {series: 'homeport_region_tenants_in_transit{site="east",instance="e0"}', values: 0x2 3x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HomeportTenantsInTransit}
+      - eval_time: 5m
+        alertname: HomeportTenantsInTransit
+        exp_alerts:
+          - exp_labels: {severity: page, site: east}
+            exp_annotations: {summary: "3 tenants that east was handing over may have no writer.", runbook: docs/runbooks/tenants-in-transit.md}
+
   - name: one node's view alone raises nothing about its region
     interval: 1m
     input_series:

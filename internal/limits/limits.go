@@ -14,6 +14,7 @@ const (
 	CommitOps           = 1000
 	CommitBytes         = 4 << 20  // of all a commit's documents
 	OverwrittenBytes    = 24 << 20 // of the records that one commit replaces, which its undo must hold
+	NamedTenants        = 20       // of those in transit, in a status
 	MoveTenants         = 100_000
 	OpaqueBytes         = 1024 // of a token, an ETag, a cursor or an id
 )

@@ -106,6 +106,7 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_other_deposed", "1 from taking over the other region until reinstating it.", truth(status.Deposed == status.Region.Other()))
 	s.gauge("homeport_region_tenants", "Tenants that the region holds.", float64(status.Tenants))
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
+	s.gauge("homeport_region_tenants_in_transit", "Tenants whose move was cut off, and which may have no writer.", float64(status.TenantsInTransit))
 	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
 	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))

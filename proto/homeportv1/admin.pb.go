@@ -1300,9 +1300,13 @@ type StatusResponse struct {
 	// Possible losses that no operator has cleared.
 	LossesOpen uint64 `protobuf:"varint,30,opt,name=losses_open,json=lossesOpen,proto3" json:"losses_open,omitempty"`
 	// The region is back from an outage, and some shard is still behind the other region. Link says for how much longer.
-	CatchingUp    bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchingUp bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// Tenants that this region has handed over, and that a cut may have left with no writer in either region.
+	TenantsInTransit uint64 `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
+	// Up to 20 of them.
+	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1461,6 +1465,20 @@ func (x *StatusResponse) GetCatchingUp() bool {
 	return false
 }
 
+func (x *StatusResponse) GetTenantsInTransit() uint64 {
+	if x != nil {
+		return x.TenantsInTransit
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetTenantsInTransitNames() []string {
+	if x != nil {
+		return x.TenantsInTransitNames
+	}
+	return nil
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1572,8 +1590,11 @@ type ShardStatus struct {
 	// As in StatusResponse and Link. The estimate is for all the shards that share this one's leader.
 	CatchingUp     bool    `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	CatchUpSeconds float64 `protobuf:"fixed64,21,opt,name=catch_up_seconds,json=catchUpSeconds,proto3" json:"catch_up_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in StatusResponse.
+	TenantsInTransit      uint64   `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
+	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1744,6 +1765,20 @@ func (x *ShardStatus) GetCatchUpSeconds() float64 {
 		return x.CatchUpSeconds
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetTenantsInTransit() uint64 {
+	if x != nil {
+		return x.TenantsInTransit
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTenantsInTransitNames() []string {
+	if x != nil {
+		return x.TenantsInTransitNames
+	}
+	return nil
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -3346,7 +3381,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x87\x05\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xee\x05\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3369,7 +3404,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vlosses_open\x18\x1e \x01(\x04R\n" +
 	"lossesOpen\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
-	"catchingUp\"\xa9\x01\n" +
+	"catchingUp\x12,\n" +
+	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
+	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\"\xa9\x01\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
@@ -3377,7 +3414,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x82\x05\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xe9\x05\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3402,7 +3439,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"lossesOpen\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
 	"catchingUp\x12(\n" +
-	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\"\xef\x01\n" +
+	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\x12,\n" +
+	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
+	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

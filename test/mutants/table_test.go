@@ -288,6 +288,11 @@ var mutants = []mutant{
 
 	// P4 Cuts
 	{
+		"give a tenant up without a round trip",
+		[]edit{{"mirror/roundtrip.go", "s.roundTrip.began > since", "since > 0"}},
+		catcher{"internal/core", "TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut"},
+	},
+	{
 		"drop a far write's expiry",
 		[]edit{{"mirror/farwrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
 		catcher{"internal/core", "TestAFarWriteThatIsDeliveredLateIsNotApplied"},

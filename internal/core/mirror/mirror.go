@@ -166,6 +166,9 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
 		report.MissingEvents = s.missing()
 		report.Settled = s.settled()
+		if !s.flowing() {
+			report.TenantsInTransit, report.TenantsInTransitNames = sh.InTransit(s.delivered)
+		}
 	}
 	return report
 }

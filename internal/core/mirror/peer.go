@@ -36,6 +36,8 @@ type peer struct {
 	heard     machine.Instant
 	// catchingUp is what the node last said of itself.
 	catchingUp bool
+	// newest is the clock of the newest envelope from it.
+	newest int64
 }
 
 func (mr *Mirror) peer(address machine.Peer) *peer {
@@ -111,6 +113,7 @@ func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
 	m := p.mirror.m
 	now := m.Now()
 	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.AtLeast(now)), p.clock.Life
+	e.Echo = p.newest
 	m.Send(p.address, topic, codec.Encode(e))
 }
 
@@ -122,12 +125,16 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	}
 	p, now := mr.peer(from.Peer), mr.m.Now()
 	p.name = from.Name
+	if from.Life != p.clock.Life || e.Clock > p.newest {
+		p.newest = e.Clock
+	}
 	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
 	p.heard = now
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
+	var echo machine.Instant
 	if e.YourLife == mr.m.Self().Life {
-		sent.ours = machine.Instant(e.YourClock)
+		sent.ours, echo = machine.Instant(e.YourClock), machine.Instant(e.Echo)
 	}
 	p.hearHellos(e.Hellos, sent)
 	for _, r := range e.Referrals {
@@ -138,6 +145,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	for _, b := range e.Beats {
 		if s := mr.stream(b.Shard); s != nil && s.peer == p {
 			s.hearBeat(b, sent)
+			s.hearEcho(echo)
 		}
 	}
 }

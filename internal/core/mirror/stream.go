@@ -34,7 +34,8 @@ type stream struct {
 	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
 	agreed bool
 	// meeting says that a proposal to act on its account is out.
-	meeting bool
+	meeting   bool
+	roundTrip roundTrip
 
 	sender
 	receiver

@@ -2,8 +2,10 @@ package router
 
 import (
 	"fmt"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,6 +25,9 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			if report != nil {
 				addShard(status, report, q.Shards)
 			}
+		}
+		if standing.Deposed == r.region { // the other region has taken every tenant
+			status.TenantsInTransit, status.TenantsInTransitNames = 0, nil
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
@@ -56,6 +61,9 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.TenantsOwned += report.TenantsOwned
 	status.TenantsAway += report.TenantsAway
 	status.StrandedOpen += report.StrandedOpen
+	status.TenantsInTransit += report.TenantsInTransit
+	names := append(status.TenantsInTransitNames, report.TenantsInTransitNames...)
+	status.TenantsInTransitNames = names[:min(len(names), limits.NamedTenants)]
 	status.LossesOpen += report.LossesOpen
 	status.Link.BacklogEvents += report.BacklogEvents
 	status.Link.CatchUpSeconds = max(status.Link.CatchUpSeconds, report.CatchUpSeconds)
@@ -106,10 +114,20 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(standing.Vouched && !standing.FarDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
+	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
+		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
 	raise(status.StrandedOpen > 0, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows; see `homeport losses`", status.LossesOpen)
 	return alarms
+}
+
+func namesInTransit(status *pb.StatusResponse) string {
+	names := strings.Join(status.TenantsInTransitNames, ", ")
+	if unnamed := status.TenantsInTransit - uint64(len(status.TenantsInTransitNames)); unnamed > 0 {
+		return fmt.Sprintf("%s and %d more", names, unnamed)
+	}
+	return names
 }

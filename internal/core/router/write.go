@@ -115,6 +115,9 @@ func (r *Router) mayMove(j *job, s *shard.Shard) bool {
 		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
 	case report.BacklogEvents > longestMoveBacklog:
 		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
+	case !r.Mirror.ProvedSince(s.ID, j.began):
+		// The tenants are still written while the move waits here, so this adds nothing to their pause.
+		r.later(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has not answered shard %d; try again once the link is up", move.To.Name(), s.ID))
 	default:
 		return r.mayPropose(j, s)
 	}

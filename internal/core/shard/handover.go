@@ -3,10 +3,12 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -72,9 +74,31 @@ func (c *change) move(m *shardpb.Move) Result {
 	if offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
 		done.Offset = offset
 	}
-	c.state.Orders = lastOf(append(c.state.Orders, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset}), ordersRemembered)
-	c.restated = true
+	c.rememberOrder(&shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.account.Term}, handovers)
 	return done
+}
+
+func (c *change) rememberOrder(record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
+	for _, h := range handovers {
+		if h.Owner == c.here || h.Tenant == unborn {
+			continue
+		}
+		if record.GivenUp++; len(record.Names) < limits.NamedTenants {
+			record.Names = append(record.Names, strings.Clone(h.Tenant))
+		}
+	}
+	c.state.Orders, c.restated = lastOf(append(c.state.Orders, record), ordersRemembered), true
+}
+
+// InTransit counts the tenants that were handed over past an offset of the outbox, and names a few.
+// A move of an earlier term does not count, since the takeover that ended the term gave every tenant a writer.
+func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
+	for _, order := range s.state.Orders {
+		if order.Offset > delivered && order.Term == s.Account().Term {
+			tenants, names = tenants+order.GivenUp, append(names, order.Names...)
+		}
+	}
+	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
 func (c *change) plan(m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {

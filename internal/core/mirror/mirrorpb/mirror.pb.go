@@ -37,6 +37,8 @@ type Envelope struct {
 	// The sender wants an answer, which has this envelope's clock as probed.
 	Probe  bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	Probed int64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	// The clock of the newest envelope that the sender has had from that life. It proves a round trip.
+	Echo int64 `protobuf:"varint,20,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With a probe or its answer: some replica on the sender is catching up after an outage.
 	CatchingUp    bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	Referrals     []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
@@ -119,6 +121,13 @@ func (x *Envelope) GetProbe() bool {
 func (x *Envelope) GetProbed() int64 {
 	if x != nil {
 		return x.Probed
+	}
+	return 0
+}
+
+func (x *Envelope) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
 	}
 	return 0
 }
@@ -1071,7 +1080,7 @@ var File_internal_core_mirror_mirrorpb_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xc1\x02\n" +
+	"*internal/core/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a'internal/core/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd5\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1080,7 +1089,8 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x03R\x06probed\x12\x1f\n" +
+	"\x06probed\x18\a \x01(\x03R\x06probed\x12\x12\n" +
+	"\x04echo\x18\x14 \x01(\x03R\x04echo\x12\x1f\n" +
 	"\vcatching_up\x18\b \x01(\bR\n" +
 	"catchingUp\x127\n" +
 	"\treferrals\x18\n" +

@@ -2402,10 +2402,14 @@ func (x *TakeoverRecord) GetLoss() *homeportv1.LossWindow {
 }
 
 type OrderRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
-	Tenants       uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Order   uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Tenants uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
+	Offset  uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The term of the entry at that offset, how many tenants it gave the other region, and the first few of them.
+	Term          uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	GivenUp       uint64   `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Names         []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2459,6 +2463,27 @@ func (x *OrderRecord) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *OrderRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *OrderRecord) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
+func (x *OrderRecord) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type Milestone struct {
@@ -2882,11 +2907,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
-	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\"U\n" +
+	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\"\x9a\x01\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x81\x01\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\bgiven_up\x18\x05 \x01(\x04R\agivenUp\x12\x14\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\"\x81\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +

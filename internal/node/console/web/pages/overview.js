@@ -48,6 +48,7 @@ function judge(cluster, concerns) {
   if (inState('rejoining')) return ['warn', `${title(inState('rejoining'))} is rejoining`, 'It files the writes that never left it, undoes them, and catches up.'];
   if (status.deposed === cluster.there) return ['warn', `${here} has taken over from ${there}`, `Writes that never left ${there} will come to the ledger when it is back.`];
   if (inState('fenced')) return ['bad', `${title(inState('fenced'))} is fenced`, 'It takes no writes until it is sure that it has not been taken over.'];
+  if (status.tenants_in_transit > 0) return ['bad', `${plural(status.tenants_in_transit, 'tenant')} may have no writer`, `The link failed while ${here} was handing them to ${there}. Mend it, or fail over.`, 'ownership'];
   if (!status.link.up) return ['bad', `${there} cannot be reached`, `${here} serves reads and its own tenants’ writes. Writes to ${there}’s tenants are refused here.`, 'ownership'];
   if (returning) return ['warn', `${title(returning.region)} is catching up`, `${timeLeft(bound(returning.link.catch_up_seconds))} Until then ${title(other(returning.region))} answers its reads.`];
   if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];

@@ -1,0 +1,86 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestAMoveSentJustAfterACutChangesNothing(t *testing.T) {
+	t.Parallel()
+	for name, cut := range map[string]func(*cluster){
+		"both ways": (*cluster).sever,
+		"outward": func(c *cluster) {
+			c.Blocked = func(from, to machine.Peer) bool { return from.Site.Region() == east && to.Site.Region() == west }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, tenants := newShops(t, 30)
+			cut(c)
+			c.refuses(pb.Code_CODE_OWNER_UNREACHABLE, east, move(west, tenants...))
+			c.Run(2 * time.Second)
+			c.owns(east, 30)
+		})
+	}
+}
+
+func TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut(t *testing.T) {
+	c, tenants := newShops(t, 30)
+	o := c.begin(east, move(west, tenants...))
+	c.sever()
+	c.Run(10 * time.Second)
+	for _, tenant := range tenants {
+		c.must(east, put(tenant, "a", "1", ""))
+	}
+	equal(c, "tenants in transit", c.status(east).TenantsInTransit, 0)
+	c.heal()
+	c.done(east, o, 30)
+}
+
+// cutAsTenantsAreGivenUp moves tenants to West, and cuts the link as East applies the first shard's move.
+func (c *cluster) cutAsTenantsAreGivenUp(tenants []string) *pb.Operation {
+	c.Blocked = func(from, to machine.Peer) bool {
+		return from.Site.Region().Valid() && to.Site.Region() == from.Site.Region().Other() && slices.ContainsFunc(c.nodes[east], (*node).hasMoved)
+	}
+	o := c.begin(east, move(west, tenants...))
+	c.Run(3 * time.Second)
+	c.sever()
+	return o
+}
+
+func (n *node) hasMoved() (moved bool) {
+	n.core.Copies(func(s *shard.Shard) bool {
+		moved = len(s.State().Orders) > 0
+		return !moved
+	})
+	return moved
+}
+
+func TestTheStatusNamesTenantsThatACutCaughtInTransit(t *testing.T) {
+	t.Parallel()
+	for name, wayOut := range map[string]func(*cluster, *pb.Operation){
+		"a heal":             func(c *cluster, o *pb.Operation) { c.heal(); c.done(east, o, 300) },
+		"taking them back":   func(c *cluster, _ *pb.Operation) { c.must(east, failover(west)); c.owns(east, 300) },
+		"west's taking over": func(c *cluster, _ *pb.Operation) { c.must(west, failover(east)); c.owns(west, 300) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, tenants := newShops(t, 300)
+			o := c.cutAsTenantsAreGivenUp(tenants)
+			status := c.status(east)
+			equal(c, "tenants that West owns", c.status(west).TenantsOwned, 0)
+			equal(c, "tenants in transit", status.TenantsInTransit, 300-status.TenantsOwned)
+			equal(c, "those that are named", len(status.TenantsInTransitNames), limits.NamedTenants)
+			for _, tenant := range status.TenantsInTransitNames {
+				c.expect(pb.Code_CODE_OWNER_UNREACHABLE, east, put(tenant, "a", "1", ""))
+				equal(c, "the alarm for "+tenant, c.hasAlarm(east, tenant), true)
+			}
+			wayOut(c, o)
+			equal(c, "the alarm afterwards", c.hasAlarm(east, "no writer"), false)
+		})
+	}
+}
