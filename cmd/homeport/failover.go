@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +34,7 @@ With the witness's vote a failover is safe whatever the region is doing. Without
 		if err != nil {
 			return err
 		}
+		askDirectly(s, plan)
 		if *dryRun {
 			s.result(plan, "%s\nThis was a dry run; nothing was changed.", describePlan(plan))
 			return nil
@@ -53,6 +57,29 @@ With the witness's vote a failover is safe whatever the region is doing. Without
 	})
 }
 
+// askDirectly asks the region that is to be taken over, if the survivor could not. An operator's machine
+// often reaches both sides of a cut. It does not wait long, since the region may well be dead.
+func askDirectly(s *session, plan *pb.FailoverPlan) {
+	if plan.EventsCounted || !slices.Contains(s.regions, plan.From) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	if status, err := s.client.In(plan.From).Status(ctx, &pb.StatusRequest{}); err == nil {
+		plan.NoteStatus(status, "only cut off: it has just answered this command")
+	}
+}
+
+func describeRisk(plan *pb.FailoverPlan) string {
+	switch events := count(plan.EventsAtRisk, "event"); {
+	case plan.EventsCounted:
+		return "by its own count, it has " + events + " to send"
+	case plan.EventsAtRisk > 0:
+		return "at least " + events + ", and perhaps many more"
+	}
+	return "how much that is, only " + plan.From.Name() + " can say"
+}
+
 func describePlan(plan *pb.FailoverPlan) string {
 	const named = 5
 	from, tenants := plan.From.Name(), count(plan.Tenants, "tenant")
@@ -66,8 +93,8 @@ func describePlan(plan *pb.FailoverPlan) string {
 	if pb.LagKnown(plan.SecondsAtRisk) {
 		when = "in the last " + seconds(plan.SecondsAtRisk)
 	}
-	text := fmt.Sprintf("%s would take over from %s.\n  Moves:    %s\n  At risk:  what %s acknowledged %s; %s known to be missing\n",
-		plan.From.Other().Name(), from, tenants, from, when, count(plan.EventsAtRisk, "event"))
+	text := fmt.Sprintf("%s would take over from %s.\n  Moves:    %s\n  At risk:  what %s acknowledged %s; %s\n",
+		plan.From.Other().Name(), from, tenants, from, when, describeRisk(plan))
 	for _, warning := range plan.Warnings {
 		text += "  Warning:  " + warning + "\n"
 	}

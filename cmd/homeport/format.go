@@ -55,6 +55,17 @@ func count[N int | uint32 | uint64](n N, noun string) string {
 	return number(n) + " " + noun
 }
 
+// bounded is number, for a count that is only a lower bound unless it is complete.
+func bounded(n uint64, complete bool) string {
+	switch {
+	case complete:
+		return number(n)
+	case n == 0:
+		return "unknown"
+	}
+	return "at least " + number(n)
+}
+
 func seconds(s float64) string {
 	switch {
 	case s < 1:

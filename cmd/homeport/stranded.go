@@ -69,6 +69,7 @@ func strandedListCommand() *cobra.Command {
 	stateFlag(command, &filter.State)
 	limit := command.Flags().Int("limit", 100, "stop after this many; 0 for all")
 	return remote(command, func(s *session, _ []string) error {
+		caveat := s.ledgerCaveat(filter)
 		table := s.table("TENANT", "SEQ", "WRITTEN", "STATE", "CONFLICT", "WRITE", "ID")
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
@@ -80,7 +81,10 @@ func strandedListCommand() *cobra.Command {
 			}
 			table.row(w, w.Tenant, w.Seq, moment(w.WrittenUnixMs), w.State.Name(), cmp.Or(w.Conflict.Name(), "-"), describeItem(w), w.Id)
 		}
-		return table.end("There are no such stranded writes.", nil)
+		if caveat != "" && table.rows > 0 {
+			defer s.note("%s", caveat)
+		}
+		return table.end(cmp.Or(caveat, "There are no such stranded writes."), nil)
 	})
 }
 
@@ -89,6 +93,25 @@ func describeItem(w *pb.StrandedWrite) string {
 		return "create the tenant, with its home in " + w.Home.Name()
 	}
 	return describeOps(w.Ops)
+}
+
+// ledgerCaveat says why the ledger may lack some stranded writes, or returns "" if it has them all.
+// Ask before reading the ledger: afterwards, the missing writes may have just arrived.
+func (s *session) ledgerCaveat(filter *reconcile.Filter) string {
+	status, err := s.client.Status(s.ctx, &pb.StatusRequest{})
+	complete := status.GetStrandedComplete()
+	if err != nil && len(filter.Tenants) == 1 { // a tenant's own token may not see the status
+		request := &pb.ListStrandedRequest{Tenant: filter.Tenants[0], Limit: 1}
+		page, _ := s.client.Do(s.ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
+		complete = page.GetListStranded().GetComplete()
+	}
+	switch {
+	case complete:
+		return ""
+	case status.GetDeposed().Valid():
+		return fmt.Sprintf("The ledger is not complete: what %s stranded is not known until it has rejoined.", status.Deposed.Name())
+	}
+	return "The ledger may not be complete; `homeport status` shows what is wrong."
 }
 
 func strandedExportCommand() *cobra.Command {
@@ -102,6 +125,7 @@ func strandedExportCommand() *cobra.Command {
 	stateFlag(command, &filter.State)
 	return remote(command, func(s *session, _ []string) error {
 		s.json = true
+		caveat := s.ledgerCaveat(filter)
 		exported, abridged, progress := 0, 0, s.progress()
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
@@ -114,7 +138,7 @@ func strandedExportCommand() *cobra.Command {
 			}
 			progress("%s", count(exported, "write"))
 		}
-		s.note("Exported %s.", count(exported, "stranded write"))
+		s.note("%s", strings.TrimSpace("Exported "+count(exported, "stranded write")+". "+caveat))
 		if abridged > 0 {
 			s.note("For %s, the before or current documents were too large to include. The stranded ones are all there.", count(abridged, "write"))
 		}

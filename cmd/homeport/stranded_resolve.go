@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -50,7 +51,7 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 		return nil
 	}
 	return remote(command, func(s *session, ids []string) error {
-		progress := s.progress()
+		progress, caveat := s.progress(), s.ledgerCaveat(filter)
 		chosen, err := reconcile.Named(ids)
 		if len(ids) == 0 {
 			chosen, err = reconcile.Matching(s.ctx, s.client, *filter, func(n int) { progress("found %s", count(n, "write")) })
@@ -59,8 +60,11 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 			return err
 		}
 		if chosen.Len() == 0 {
-			s.result(reconcile.Tally{}, "There are no such open writes.")
+			s.result(reconcile.Tally{}, "%s", cmp.Or(caveat, "There are no such open writes."))
 			return nil
+		}
+		if caveat != "" && len(ids) == 0 {
+			s.note("%s", caveat)
 		}
 		total := chosen.Len()
 		// A plain replay of named writes overwrites nothing that they did not find there.

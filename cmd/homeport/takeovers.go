@@ -16,12 +16,15 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		table := s.table("WHEN", "TERM", "FROM", "TENANTS", "STRANDED WRITES", "UNDONE MOVES", "UNDONE CREATIONS", "REASON")
 		for _, t := range takeovers {
 			table.row(t, moment(t.UnixMs), t.Term, t.From,
-				number(t.Tenants), number(t.StrandedWrites), number(t.UndoneMoves), number(t.UndoneCreations), t.Reason)
+				number(t.Tenants), bounded(t.StrandedWrites, t.Complete), bounded(t.UndoneMoves, t.Complete), bounded(t.UndoneCreations, t.Complete), t.Reason)
 		}
 		if err := table.end("There has been no takeover.", err); err != nil {
 			return err
 		}
 		for _, t := range takeovers {
+			if !t.Complete {
+				s.say("What term %d stranded is not yet known in full, since %s has not finished rejoining.", t.Term, t.From.Name())
+			}
 			for _, w := range t.LossWindows {
 				s.say("Loss window in term %d: %s", t.Term, describeWindow(w))
 			}

@@ -135,6 +135,9 @@ func (c *Core) Credential(secretHash [32]byte) (_ *pb.Credential, trusted bool) 
 	return c.directory.Credential(secretHash)
 }
 
+// RemoteURLs returns the HTTP addresses of a few nodes of the other region. Safe from any goroutine.
+func (c *Core) RemoteURLs() []string { return c.directory.Far().DirectoryURLs() }
+
 // Vitals is one node's own state, for its metrics.
 type Vitals struct {
 	Standing   lease.Standing

@@ -107,7 +107,8 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_tenants", "Tenants that the region holds.", float64(status.Tenants))
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
 	s.gauge("homeport_region_tenants_in_transit", "Tenants whose move was cut off, and which may have no writer.", float64(status.TenantsInTransit))
-	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded.", float64(status.StrandedOpen))
+	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded; NaN if there are none so far, and more may come.", strandedOpen(status))
+	s.gauge("homeport_region_stranded_complete", "0 while that count is only a lower bound.", truth(status.StrandedComplete))
 	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
@@ -115,6 +116,14 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.", truth(status.CatchingUp))
 	s.gauge("homeport_region_catch_up_seconds", "An estimate of the time until lag is normal; +Inf if there is none.", seconds(status.Link.GetCatchUpSeconds()))
 	s.gauge("homeport_region_backlog_events", "Log entries that the region has yet to send.", float64(status.Link.GetBacklogEvents()))
+}
+
+// strandedOpen is not a number while a zero would be untrue. That passes no threshold, and leaves a gap in a graph.
+func strandedOpen(status *pb.StatusResponse) float64 {
+	if status.StrandedOpen == 0 && !status.StrandedComplete {
+		return math.NaN()
+	}
+	return float64(status.StrandedOpen)
 }
 
 // seconds makes an unknown time infinite, which passes every threshold and leaves a gap in a graph.

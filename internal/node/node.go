@@ -141,7 +141,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	}
 	server := api.New(api.Config{
 		Backend: running, Node: n.Name, Region: n.region, AdminToken: n.token,
-		TLS: n.forClients(), Registry: n.registry, Log: n.log,
+		TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
 	})
 	n.traffic.server.Store(server)
 	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers

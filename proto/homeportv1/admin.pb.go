@@ -625,9 +625,11 @@ func (x *ListStrandedRequest) GetLimit() uint32 {
 }
 
 type ListStrandedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*StrandedWrite       `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*StrandedWrite       `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next  string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// False while a region that was taken over may hold stranded writes that the ledger lacks.
+	Complete      bool `protobuf:"varint,30,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +676,13 @@ func (x *ListStrandedResponse) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *ListStrandedResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 // ResolveRequest replays or discards an item of the ledger.
@@ -838,8 +847,10 @@ type Takeover struct {
 	UndoneCreations uint64                 `protobuf:"varint,7,opt,name=undone_creations,json=undoneCreations,proto3" json:"undone_creations,omitempty"`
 	LossWindows     []*LossWindow          `protobuf:"bytes,8,rep,name=loss_windows,json=lossWindows,proto3" json:"loss_windows,omitempty"`
 	UnixMs          int64                  `protobuf:"varint,9,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// False until the deposed region's writes are all in the ledger. Until then the counts are lower bounds.
+	Complete      bool `protobuf:"varint,30,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -933,6 +944,13 @@ func (x *Takeover) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Takeover) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 // LossWindow says that what a log held past an offset is gone, except for what the ledger has.
@@ -1305,8 +1323,10 @@ type StatusResponse struct {
 	TenantsInTransit uint64 `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
 	// Up to 20 of them.
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// False while stranded_open is only a lower bound.
+	StrandedComplete bool `protobuf:"varint,33,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1479,6 +1499,13 @@ func (x *StatusResponse) GetTenantsInTransitNames() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetStrandedComplete() bool {
+	if x != nil {
+		return x.StrandedComplete
+	}
+	return false
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1591,6 +1618,7 @@ type ShardStatus struct {
 	CatchingUp     bool    `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	CatchUpSeconds float64 `protobuf:"fixed64,21,opt,name=catch_up_seconds,json=catchUpSeconds,proto3" json:"catch_up_seconds,omitempty"`
 	// As in StatusResponse.
+	StrandedComplete      bool     `protobuf:"varint,33,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
 	TenantsInTransit      uint64   `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1765,6 +1793,13 @@ func (x *ShardStatus) GetCatchUpSeconds() float64 {
 		return x.CatchUpSeconds
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetStrandedComplete() bool {
+	if x != nil {
+		return x.StrandedComplete
+	}
+	return false
 }
 
 func (x *ShardStatus) GetTenantsInTransit() uint64 {
@@ -2180,14 +2215,20 @@ type FailoverPlan struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	From    Region                 `protobuf:"varint,1,opt,name=from,proto3,enum=homeport.v1.Region" json:"from,omitempty"`
 	Tenants uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
-	// Writes known to exist there that have not arrived here.
+	// Writes known to exist there that have not arrived here. Unless events_counted, it is a lower bound.
 	EventsAtRisk uint64 `protobuf:"varint,3,opt,name=events_at_risk,json=eventsAtRisk,proto3" json:"events_at_risk,omitempty"`
 	// Anything written there in this many last seconds may be stranded. As with lag, 1,000,000,000 if it is unknown.
 	SecondsAtRisk    float64  `protobuf:"fixed64,4,opt,name=seconds_at_risk,json=secondsAtRisk,proto3" json:"seconds_at_risk,omitempty"`
 	NeedsConfirmDown bool     `protobuf:"varint,5,opt,name=needs_confirm_down,json=needsConfirmDown,proto3" json:"needs_confirm_down,omitempty"`
 	Warnings         []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Up to 1,000 of the tenants that would move. ListTenants by owner gives them all.
-	TenantNames   []string `protobuf:"bytes,7,rep,name=tenant_names,json=tenantNames,proto3" json:"tenant_names,omitempty"`
+	TenantNames []string `protobuf:"bytes,7,rep,name=tenant_names,json=tenantNames,proto3" json:"tenant_names,omitempty"`
+	// The region has just been heard, over the link or by the witness. False does not prove that it is down.
+	FromAlive bool `protobuf:"varint,30,opt,name=from_alive,json=fromAlive,proto3" json:"from_alive,omitempty"`
+	// The region has itself counted what it has yet to send, and events_at_risk is that count.
+	EventsCounted bool `protobuf:"varint,31,opt,name=events_counted,json=eventsCounted,proto3" json:"events_counted,omitempty"`
+	// A few of its nodes, which a caller may be able to ask for their status when this region cannot.
+	FromUrls      []string `protobuf:"bytes,32,rep,name=from_urls,json=fromUrls,proto3" json:"from_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2308,27 @@ func (x *FailoverPlan) GetWarnings() []string {
 func (x *FailoverPlan) GetTenantNames() []string {
 	if x != nil {
 		return x.TenantNames
+	}
+	return nil
+}
+
+func (x *FailoverPlan) GetFromAlive() bool {
+	if x != nil {
+		return x.FromAlive
+	}
+	return false
+}
+
+func (x *FailoverPlan) GetEventsCounted() bool {
+	if x != nil {
+		return x.EventsCounted
+	}
+	return false
+}
+
+func (x *FailoverPlan) GetFromUrls() []string {
+	if x != nil {
+		return x.FromUrls
 	}
 	return nil
 }
@@ -3336,10 +3398,11 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\\\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"x\n" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"f\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
+	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"f\n" +
 	"\x0eResolveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x14\n" +
@@ -3347,7 +3410,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05brief\x18\x04 \x01(\bR\x05brief\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
-	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xc5\x02\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xe1\x02\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04from\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12\x16\n" +
@@ -3357,7 +3420,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\fundone_moves\x18\x06 \x01(\x04R\vundoneMoves\x12)\n" +
 	"\x10undone_creations\x18\a \x01(\x04R\x0fundoneCreations\x12:\n" +
 	"\floss_windows\x18\b \x03(\v2\x17.homeport.v1.LossWindowR\vlossWindows\x12\x17\n" +
-	"\aunix_ms\x18\t \x01(\x03R\x06unixMs\"\x81\x01\n" +
+	"\aunix_ms\x18\t \x01(\x03R\x06unixMs\x12\x1a\n" +
+	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\x81\x01\n" +
 	"\n" +
 	"LossWindow\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12!\n" +
@@ -3381,7 +3445,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xee\x05\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x9b\x06\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3406,7 +3470,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
 	"catchingUp\x12,\n" +
 	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
-	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\"\xa9\x01\n" +
+	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12+\n" +
+	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\"\xa9\x01\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
@@ -3414,7 +3479,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xe9\x05\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x96\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3439,7 +3504,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"lossesOpen\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
 	"catchingUp\x12(\n" +
-	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\x12,\n" +
+	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\x12+\n" +
+	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12,\n" +
 	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
 	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
@@ -3472,7 +3538,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0fFailoverRequest\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12!\n" +
 	"\fconfirm_down\x18\x02 \x01(\bR\vconfirmDown\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x8c\x02\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xef\x02\n" +
 	"\fFailoverPlan\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12$\n" +
@@ -3480,7 +3546,11 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0fseconds_at_risk\x18\x04 \x01(\x01R\rsecondsAtRisk\x12,\n" +
 	"\x12needs_confirm_down\x18\x05 \x01(\bR\x10needsConfirmDown\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12!\n" +
-	"\ftenant_names\x18\a \x03(\tR\vtenantNames\"6\n" +
+	"\ftenant_names\x18\a \x03(\tR\vtenantNames\x12\x1d\n" +
+	"\n" +
+	"from_alive\x18\x1e \x01(\bR\tfromAlive\x12%\n" +
+	"\x0eevents_counted\x18\x1f \x01(\bR\reventsCounted\x12\x1b\n" +
+	"\tfrom_urls\x18  \x03(\tR\bfromUrls\"6\n" +
 	"\x0fFailbackRequest\x12#\n" +
 	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\"A\n" +
 	"\fVouchRequest\x12\x10\n" +

@@ -39,7 +39,7 @@ func TestSigningInAndGoingOnElsewhere(t *testing.T) {
 func alone(t *testing.T) *tab {
 	t.Parallel()
 	b := launch(t, findBrowser(t))
-	server := httptest.NewServer(console.Handler())
+	server := httptest.NewServer(console.Handler(nil))
 	t.Cleanup(server.Close)
 	b.open(server.URL)
 	return b

@@ -115,13 +115,15 @@ func (s *story) failOver() {
 
 	s.click(".verdict", "Failover")
 	s.click("main", "Take over from East")
-	s.see("dialog", "dry run", "Tenants that move 4")
+	s.see("dialog", "dry run", "Tenants that move 4", "Events not sent Not yet known")
 	s.press("take over from" + kb.Enter)
 	s.cannotSubmit()
 	s.press(" east" + kb.Enter)
 	s.see("dialog", "Done", "4 of 4 tenants")
 	s.press(kb.Enter)
-	s.see("tr", "East", "Ordered by")
+	s.see("tr", "East", "Ordered by", "4 Not yet known Not yet known Not yet known")
+	s.click(".masthead", "Ledger")
+	s.see("main", "How many await a decision is not yet known", "what East stranded is not known until it has rejoined")
 
 	s.click(".masthead", "Tenants")
 	s.click("main", "acme")
@@ -189,13 +191,45 @@ func TestWithoutAWitnessFailoverNeedsTheOperatorsWord(t *testing.T) {
 	s.put("east-0", "acme", `{"home": "east"}`)
 	s.signIn("west-0")
 	s.see(".region.east", "1 tenant owned")
-	s.cluster.Must(s.cluster.Kill("east"))
+	s.cluster.Must(s.cluster.Cut())
+	s.put("east-0", "acme/records/order-1", `{}`)
 	s.click(".masthead", "Ownership")
 	s.click("main", "Take over from East")
-	s.see("dialog", "No witness can stop East")
+	s.see("dialog", "East is alive, and only cut off: it has just answered this browser", "Events not sent 1")
+	s.cluster.Must(s.cluster.Kill("east"))
+	s.see("dialog", "No witness can stop East", "Events not sent Not yet known")
 	s.press("take over from east")
 	s.cannotSubmit()
 	s.click("dialog", "I have made sure that East is down")
 	s.click("dialog", "Take over")
 	s.see("dialog", "Done", "1 of 1 tenant")
+}
+
+func TestOldDisksRaiseAnAlarmThatAnOperatorClears(t *testing.T) {
+	s := begin(t, local.Options{ManualFailover: true})
+	s.put("east-0", "acme", `{"home": "east"}`)
+	s.cluster.Must(s.cluster.Cut())
+	s.signIn("east-0")
+	s.see(".verdict", "West cannot be reached") // so East sends nothing more, for the link to deliver late
+	east := []string{"east-0", "east-1", "east-2"}
+	for _, node := range east {
+		s.cluster.Must(s.cluster.SaveDisk(node))
+	}
+	s.put("east-0", "acme/records/order-2", `{}`)
+	for _, node := range east {
+		s.cluster.Must(s.cluster.RestoreDisk(node))
+	}
+	s.cluster.Must(s.cluster.Heal())
+	s.cluster.Must(s.cluster.Start("east"))
+	s.cluster.Must(s.cluster.WaitServing(s.Context()))
+
+	s.signIn("west-0")
+	s.see(".verdict", "Acknowledged writes may have been lost")
+	s.click(".verdict", "See when")
+	s.see("tr", "East", "could not be proved current", "Open")
+	s.click("main", "Clear")
+	s.click("dialog", "Clear")
+	s.see("tr", "East", "Cleared by")
+	s.click(".masthead", "Overview")
+	s.see(".verdict", "Both regions are serving, and in step")
 }

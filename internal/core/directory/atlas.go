@@ -27,6 +27,19 @@ type Member struct {
 	Down bool
 }
 
+// DirectoryURLs returns the HTTP addresses of the few members that hold the directory. The atlas may be nil.
+func (a *Atlas) DirectoryURLs() (urls []string) {
+	if a == nil {
+		return nil
+	}
+	for _, member := range a.Directory {
+		if url := a.Members[member].HTTP; url != "" {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
 // Geography is where everything is, as far as a node knows. It is safe from any goroutine.
 type Geography interface {
 	// Near returns this region's atlas, or nil before the node has heard.

@@ -10,12 +10,31 @@ import (
 
 // plan answers a failover's dry run: which tenants would move, and what is known to be at risk.
 func (l *leadership) plan(actor string, reply func(*pb.Response)) {
-	l.survey(func(shards []*pb.ShardStatus) {
-		plan := newPlan(l.region, l.lease.Standing(), shards)
-		l.nameTenants(actor, plan, "", func() {
-			reply(&pb.Response{Body: &pb.Response_FailoverPlan{FailoverPlan: plan}})
+	// The other region is asked first. If it is silent that takes two seconds, by which the lag has grown.
+	request := &pb.Request{Far: true, Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+	l.shards.Do(actor, request, func(theirs *pb.Response) {
+		l.survey(func(shards []*pb.ShardStatus) {
+			plan := newPlan(l.region, l.lease.Standing(), shards)
+			l.noteSignsOfLife(plan, theirs.GetStatus())
+			l.nameTenants(actor, plan, "", func() {
+				reply(&pb.Response{Body: &pb.Response_FailoverPlan{FailoverPlan: plan}})
+			})
 		})
 	})
+}
+
+// noteSignsOfLife says whether the region to be taken over is alive, and how much it has yet to send.
+// This region's own count stops where the link did: ten minutes into a cut, it would still be zero.
+func (l *leadership) noteSignsOfLife(plan *pb.FailoverPlan, theirs *pb.StatusResponse) {
+	plan.FromUrls = l.directory.Far().DirectoryURLs()
+	if theirs != nil {
+		plan.NoteStatus(theirs, "answers over the link; a move would strand nothing")
+	} else if alive, backlog := l.lease.Sighting(); alive {
+		plan.NoteAlive("only cut off: the witness hears it")
+		if backlog != nil {
+			plan.NoteBacklog(*backlog)
+		}
+	}
 }
 
 func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStatus) *pb.FailoverPlan {
@@ -40,7 +59,6 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 		}
 	}
 	warn(rules, "%s has already taken over, in term %d", here, standing.Term)
-	warn(!rules && standing.LinkUp, "%s is answering; a move would strand nothing", there)
 	warn(standing.Waiting, "%s restarted as a whole and is unconfirmed; it must be vouched for first", here)
 	warn(standing.Deposed == survivor, "%s was itself taken over and has not finished rejoining; it may lack much of what %s wrote", here, there)
 	warn(plan.GetNeedsConfirmDown(), "no witness can stop %s; if it is not down, both regions will write the same tenants until they meet", there)

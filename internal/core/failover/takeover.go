@@ -118,10 +118,13 @@ func (l *leadership) watchTakeover() {
 func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 	l.shards.Survey(func(shards []*pb.ShardStatus) {
 		l.surveyed, l.theirs = l.m.Now(), 0
-		var term uint64
+		var term, backlog uint64
 		for _, s := range shards {
 			l.theirs += s.GetTenants() - s.GetTenantsOwned()
-			term = max(term, s.GetTerm())
+			term, backlog = max(term, s.GetTerm()), backlog+s.GetBacklogEvents()
+		}
+		if !slices.Contains(shards, nil) {
+			l.lease.TellBacklog(backlog)
 		}
 		l.lease.ShardsAt(term)
 		done(shards)

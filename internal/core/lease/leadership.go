@@ -93,7 +93,7 @@ func (l *leadership) beat() {
 	l.afterBarrier(func() {
 		now := s.m.Now()
 		ask := l.keeper.beat(asked, now, seen)
-		ask.Stamp = s.stamp(asked)
+		ask.Stamp, ask.Backlog = s.stamp(asked), s.backlog.fresh(now)
 		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
 		for _, peer := range l.farTargets(now) {
 			s.send(peer, e)

@@ -47,6 +47,7 @@ type Service struct {
 	published atomic.Pointer[view]
 	// leading is nil unless this node leads the directory.
 	leading *leadership
+	backlog backlog
 }
 
 type view struct {

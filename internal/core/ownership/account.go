@@ -65,6 +65,9 @@ func (a *Account) CatchingUp() bool { return Term(a.Term).Ruler() != a.Region &&
 // CutOpen reports whether the shard has taken over and has not yet been sent all that was stranded.
 func (a *Account) CutOpen() bool { return Term(a.Term).Ruler() == a.Region && !a.heardThisTerm() }
 
+// LedgerComplete reports whether the shard has filed all that the takeovers which it knows of have stranded.
+func (a *Account) LedgerComplete() bool { return a.Phase == Phase_PHASE_SOUND && !a.CutOpen() }
+
 // Each side opens a term with one entry: the ruler with its takeover, the deposed with its rejoin.
 func (a *Account) heardThisTerm() bool { return a.Inbox.Head().Term >= a.Term }
 

@@ -74,20 +74,30 @@ func (r *Router) listTakeovers(request *pb.Request, reply func(*pb.Response)) {
 	}
 	r.gather(request, reply, func(responses []*pb.Response) {
 		var all []*pb.Takeover
+		listedBy := map[*pb.Takeover]int{}
 		for _, response := range responses {
 			for _, t := range response.GetListTakeovers().GetItems() {
 				i, found := slices.BinarySearchFunc(all, t, compare)
 				if !found {
-					all = slices.Insert(all, i, t)
+					all, listedBy[t] = slices.Insert(all, i, t), 1
 					continue
 				}
 				sum := all[i]
+				listedBy[sum]++
+				sum.Complete = sum.Complete && t.Complete
 				sum.Tenants += t.Tenants
 				sum.StrandedWrites += t.StrandedWrites
 				sum.UndoneMoves += t.UndoneMoves
 				sum.UndoneCreations += t.UndoneCreations
 				sum.LossWindows = append(sum.LossWindows, t.LossWindows...)
 				sum.UnixMs = min(sum.UnixMs, t.UnixMs)
+			}
+		}
+		standing := r.Lease.Standing()
+		for _, t := range all {
+			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
+			if standing.Deposed.Valid() && t.Term >= standing.Term && listedBy[t] < len(r.shards) {
+				t.Complete = false
 			}
 		}
 		slices.SortStableFunc(all, func(a, b *pb.Takeover) int {
@@ -161,21 +171,32 @@ func (r *Router) listTenants(q *pb.ListTenantsRequest, reply func(*pb.Response))
 	}).start(q.Cursor, q.Limit)
 }
 
+// ledgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.
+// A region without its lease may itself have been taken over.
+func (r *Router) ledgerSettled() bool { return !r.Lease.Standing().Deposed.Valid() && !r.unconfirmed() }
+
 func (r *Router) listStranded(q *pb.ListStrandedRequest, reply func(*pb.Response)) {
 	ask := func(cursor string, limit uint32) *pb.Request {
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Cursor: cursor, Limit: limit}}}
 	}
+	complete := r.ledgerSettled()
 	if q.Tenant != "" {
-		r.askShard(r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), reply)
+		r.askShard(r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
+			if page := response.GetListStranded(); page != nil {
+				page.Complete = page.Complete && complete
+			}
+			reply(response)
+		})
 		return
 	}
 	(&paging[*pb.StrandedWrite]{
 		router: r, reply: reply, ask: ask,
 		unwrap: func(r *pb.Response) ([]*pb.StrandedWrite, string) {
+			complete = complete && r.GetListStranded().GetComplete()
 			return r.GetListStranded().GetItems(), r.GetListStranded().GetNext()
 		},
 		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {
-			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next}}}
+			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next, Complete: complete}}}
 		},
 	}).start(q.Cursor, q.Limit)
 }

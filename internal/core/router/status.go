@@ -16,9 +16,11 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
+		status.StrandedComplete = r.ledgerSettled()
 		states := map[string]int{}
 		for _, report := range s.shards {
 			states[report.GetState()]++
+			status.StrandedComplete = status.StrandedComplete && report.GetStrandedComplete()
 			if report.GetLeader() == "" {
 				status.ShardsSilent++
 			}
@@ -119,7 +121,8 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
-	raise(status.StrandedOpen > 0, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows; see `homeport losses`", status.LossesOpen)
 	return alarms
 }

@@ -59,7 +59,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 // pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes
 // an item larger than a page only as its first.
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb.ListStrandedResponse {
-	list, room, work := &pb.ListStrandedResponse{}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
+	list, room, work := &pb.ListStrandedResponse{Complete: r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = idSpelling.EncodeToString(r.rest(key))
@@ -103,6 +103,8 @@ func (r *reading) listTakeovers() *pb.Response {
 	for _, t := range r.view.takeovers {
 		term := ownership.Term(t.Term)
 		described := &pb.Takeover{Term: term.Number(), From: term.Ruler().Other(), Reason: t.Reason, Tenants: t.Tenants, UnixMs: t.UnixMs}
+		// The deposed region's log reaches the term only with its rejoin, which follows all that was stranded.
+		described.Complete = r.view.Inbox.Head().Term >= t.Term
 		if t.Loss != nil {
 			described.LossWindows = []*pb.LossWindow{t.Loss.CloneVT()}
 		}

@@ -40,6 +40,8 @@ type side struct {
 	// accountedFor is a moment until which no operator's word had deposed the region: either it had
 	// not been down, or the other region showed later that it had not taken over.
 	accountedFor machine.Instant
+	// backlog is from its latest ask, and is only passed on.
+	backlog *uint64
 }
 
 func newLife(random uint64) *life { return &life{id: random | 1} }
@@ -104,6 +106,7 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 			a.Replaces = s.replaces
 		}
 	}
+	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.Reign, a.Active = l.reign, l.active()
 	a.Attempt, a.Voted, a.Quiet = s.attempt, s.voted, int64(now.Sub(other.asked))
 	return a

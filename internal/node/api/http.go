@@ -17,7 +17,7 @@ import (
 func (s *Server) newHTTP() *http.Server {
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 	return &http.Server{
-		Handler:           rest.Handler(overHTTP{s}, metrics, console.Handler()),
+		Handler:           rest.Handler(overHTTP{s}, metrics, console.Handler(s.config.RemoteURLs)),
 		MaxHeaderBytes:    limits.HeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTime,
 		ReadTimeout:       limits.TransferTime,

@@ -52,6 +52,8 @@ type Config struct {
 	Node string
 	// Region is this node's region.
 	Region pb.Region
+	// RemoteURLs, if set, returns the nodes of the other region that the console may ask for their status.
+	RemoteURLs func() []string
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
 	// TLS secures both protocols. Nil means plain text.

@@ -1,5 +1,6 @@
 // Package console serves the operators' console: files that are the same for everyone, and hold no data.
-// All that the page shows it asks of /v1, at the node that served it, with the operator's own token.
+// All that the page shows it asks of /v1, at the node that served it, with the operator's own token. The one
+// exception is that before a failover it asks the other region for its status directly.
 //
 // The files in web/ are sent as they are written. They build the page from text nodes alone, and the
 // policy below has the browser hold them to that: no inline code, no other origin, no string as HTML.
@@ -20,8 +21,8 @@ import (
 //go:embed web
 var web embed.FS
 
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
 
 // The machine's own table of types is not trusted: a browser refuses a module under a wrong one.
 var types = map[string]string{
@@ -31,8 +32,20 @@ var types = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// Handler serves the page at / and its parts under /console/.
-func Handler() http.Handler { return http.HandlerFunc(serve) }
+// Handler serves the page at / and its parts under /console/. If remoteURLs is not nil, the page may
+// ask the nodes that it returns for their status, and for nothing else.
+func Handler(remoteURLs func() []string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		allowed := policy
+		if remoteURLs != nil {
+			for _, url := range remoteURLs() {
+				allowed += " " + url + "/v1/status"
+			}
+		}
+		w.Header().Set("Content-Security-Policy", allowed)
+		serve(w, r)
+	})
+}
 
 func serve(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimPrefix(r.URL.Path, "/console/")
@@ -46,7 +59,6 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	}
 	header := w.Header()
 	header.Set("Content-Type", types[path.Ext(name)])
-	header.Set("Content-Security-Policy", policy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	// Browsers ask again each time, so an upgraded node never runs half of the old console.

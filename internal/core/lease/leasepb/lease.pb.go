@@ -535,9 +535,11 @@ type Ask struct {
 	// The stamp of the witness's latest answer.
 	Echo *Stamp `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
 	// A stamp of the witness's from before the asker's quorum read, and what was true after that read.
-	Seen          *Stamp `protobuf:"bytes,7,opt,name=seen,proto3" json:"seen,omitempty"`
-	Present       bool   `protobuf:"varint,8,opt,name=present,proto3" json:"present,omitempty"`
-	Concedes      bool   `protobuf:"varint,9,opt,name=concedes,proto3" json:"concedes,omitempty"`
+	Seen     *Stamp `protobuf:"bytes,7,opt,name=seen,proto3" json:"seen,omitempty"`
+	Present  bool   `protobuf:"varint,8,opt,name=present,proto3" json:"present,omitempty"`
+	Concedes bool   `protobuf:"varint,9,opt,name=concedes,proto3" json:"concedes,omitempty"`
+	// During a cut, the events that the region has yet to send. It decides nothing.
+	Backlog       *uint64 `protobuf:"varint,30,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *Ask) GetConcedes() bool {
 	return false
 }
 
+func (x *Ask) GetBacklog() uint64 {
+	if x != nil && x.Backlog != nil {
+		return *x.Backlog
+	}
+	return 0
+}
+
 type RegionAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -729,7 +738,9 @@ type WitnessAnswer struct {
 	// Nanoseconds since the other region last asked the witness for a lease.
 	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// Nanoseconds, at most, since the asker was last present or the other region last conceded.
-	AccountedFor  *int64 `protobuf:"varint,10,opt,name=accounted_for,json=accountedFor,proto3,oneof" json:"accounted_for,omitempty"`
+	AccountedFor *int64 `protobuf:"varint,10,opt,name=accounted_for,json=accountedFor,proto3,oneof" json:"accounted_for,omitempty"`
+	// From the other region's latest ask.
+	OtherBacklog  *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +841,13 @@ func (x *WitnessAnswer) GetQuiet() int64 {
 func (x *WitnessAnswer) GetAccountedFor() int64 {
 	if x != nil && x.AccountedFor != nil {
 		return *x.AccountedFor
+	}
+	return 0
+}
+
+func (x *WitnessAnswer) GetOtherBacklog() uint64 {
+	if x != nil && x.OtherBacklog != nil {
+		return *x.OtherBacklog
 	}
 	return 0
 }
@@ -1089,7 +1107,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\xdb\x02\n" +
+	"\x04body\"\x86\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.homeport.lease.CharterR\acharter\x12\x18\n" +
@@ -1101,13 +1119,16 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12)\n" +
 	"\x04seen\x18\a \x01(\v2\x15.homeport.lease.StampR\x04seen\x12\x18\n" +
 	"\apresent\x18\b \x01(\bR\apresent\x12\x1a\n" +
-	"\bconcedes\x18\t \x01(\bR\bconcedes\"\xb6\x01\n" +
+	"\bconcedes\x18\t \x01(\bR\bconcedes\x12\x1d\n" +
+	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01B\n" +
+	"\n" +
+	"\b_backlog\"\xb6\x01\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xf8\x02\n" +
+	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xb4\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1119,9 +1140,11 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
 	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12(\n" +
 	"\raccounted_for\x18\n" +
-	" \x01(\x03H\x01R\faccountedFor\x88\x01\x01B\v\n" +
+	" \x01(\x03H\x01R\faccountedFor\x88\x01\x01\x12(\n" +
+	"\rother_backlog\x18\x1e \x01(\x04H\x02R\fotherBacklog\x88\x01\x01B\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_accounted_for\"d\n" +
+	"\x0e_accounted_forB\x10\n" +
+	"\x0e_other_backlog\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xd1\x01\n" +
@@ -1221,6 +1244,7 @@ func file_internal_core_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
+	file_internal_core_lease_leasepb_lease_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_core_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

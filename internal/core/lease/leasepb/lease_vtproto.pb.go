@@ -191,6 +191,10 @@ func (m *Ask) CloneVT() *Ask {
 	r.Seen = m.Seen.CloneVT()
 	r.Present = m.Present
 	r.Concedes = m.Concedes
+	if rhs := m.Backlog; rhs != nil {
+		tmpVal := *rhs
+		r.Backlog = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +247,10 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	if rhs := m.AccountedFor; rhs != nil {
 		tmpVal := *rhs
 		r.AccountedFor = &tmpVal
+	}
+	if rhs := m.OtherBacklog; rhs != nil {
+		tmpVal := *rhs
+		r.OtherBacklog = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -798,6 +806,13 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backlog != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Backlog))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Concedes {
 		i--
 		if m.Concedes {
@@ -998,6 +1013,13 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherBacklog != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OtherBacklog))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AccountedFor != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AccountedFor))
@@ -1549,6 +1571,9 @@ func (m *Ask) SizeVT() (n int) {
 	if m.Concedes {
 		n += 2
 	}
+	if m.Backlog != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Backlog))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1618,6 +1643,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	}
 	if m.AccountedFor != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AccountedFor))
+	}
+	if m.OtherBacklog != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OtherBacklog))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2879,6 +2907,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Concedes = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlog = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3359,6 +3407,26 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AccountedFor = &v
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherBacklog", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OtherBacklog = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,7 +64,23 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", s.forAdmins(pprof.Trace))
 	mux.HandleFunc("/", s.unknownPath)
-	return unredirected(mux)
+	return sharingStatus(unredirected(mux))
+}
+
+// sharingStatus lets a page from another origin ask for the status, as the other region's console does
+// during a cut. That gives a stranger's page nothing: it needs a token, which no browser adds by itself.
+func sharingStatus(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" && r.Header.Get("Origin") != "" {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			if r.Method == http.MethodOptions {
+				w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 // unredirected refuses a path that ServeMux would tidy and redirect: a write to the key ".." must not

@@ -39,12 +39,13 @@ function begin() {
 }
 
 function masthead() {
-  const open = cluster.status?.stranded_open;
+  const { stranded_open: open, stranded_complete: complete, deposed } = cluster.status ?? {};
+  const tally = open > 0 ? compact(open) + (complete ? '' : '+') : deposed && '?';
   return h('header.masthead', h('div',
     h('a.brand', { href: '#/' }, h('img', { src: '/console/mark.svg', alt: '' }), 'Homeport'),
     h('nav', { 'aria-label': 'Sections' }, Object.keys(sections).map(section => h('a',
       { href: `#/${section}`, 'aria-current': section === page.section && 'page' },
-      title(section), section === 'ledger' && open > 0 && h('span.tally', compact(open))))),
+      title(section), section === 'ledger' && tally && h('span.tally', tally)))),
     h('p', cluster.status && ['You are in ', regionName(cluster.here)]),
     h('button.quiet', { onclick: () => signOut() }, 'Sign out')));
 }

@@ -41,6 +41,17 @@ export function query(parameters) {
 export const get = (path, parameters = {}) => request('question', path + query(parameters));
 export const post = (path, body, parse) => request('order', path, JSON.stringify(body), parse);
 
+/** Asks nodes of the other region for its status, past the link. It gives undefined if none answers soon. */
+export function statusAt(urls) {
+  const options = { signal: AbortSignal.timeout(2000), cache: 'no-store', headers: { Authorization: `Bearer ${session.token}` } };
+  const ask = async url => {
+    const response = await fetch(`${url}/v1/status`, options);
+    return response.ok ? response.json() : Promise.reject(response.status);
+  };
+  // A token that came over TLS does not go on without it.
+  return Promise.any(urls.filter(url => url.startsWith(location.protocol)).map(ask)).catch(() => undefined);
+}
+
 /** Gets the next page of a list that is not empty, or else its last. */
 export async function getPage(path, parameters, parse) {
   for (let { cursor } = parameters; ;) {

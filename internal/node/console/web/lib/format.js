@@ -7,6 +7,8 @@ const clock = new Intl.DateTimeFormat('en', { month: 'short', day: 'numeric', ho
 export const count = n => whole.format(n);
 export const compact = n => (n < 10_000 ? count(n) : brief.format(n));
 export const plural = (n, noun, nouns = `${noun}s`) => `${count(n)} ${n === 1 ? noun : nouns}`;
+/** A count that is only a lower bound unless it is complete. */
+export const bounded = (n, complete) => (complete ? count(n) : n > 0 ? `At least ${count(n)}` : 'Not yet known');
 export const title = text => text[0].toUpperCase() + text.slice(1);
 export const moment = unixMs => `${clock.format(unixMs)} UTC`;
 export const gibibytes = bytes => `${brief.format(bytes / 2 ** 30)} GiB`;

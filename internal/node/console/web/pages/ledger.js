@@ -46,12 +46,13 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
       h('button.quiet', { onclick: () => resolveAll(name, 'replay', learn, judgeAgain) }, 'Replay all…'),
       h('button.quiet', { onclick: () => resolveAll(name, 'discard', learn, judgeAgain) }, 'Discard all…'))),
     items.map((item, i) => stranded(item, items.slice(0, i), learnOne)));
-  const groups = ({ items, next }) => [
-    items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : h('.panel', empty('No such stranded writes.')),
+  const groups = ({ items, next, complete }) => [
+    !complete && h('p.notice.warn', { role: 'status' }, incomplete(cluster.status)),
+    items.length ? [...Map.groupBy(items, item => item.tenant)].map(group) : complete && h('.panel', empty('No such stranded writes.')),
     pager('#/ledger', { tenant, state }, cursor, next),
   ];
   return () => [
-    heading('Ledger', `Writes that a takeover undid before they had left their region. ${plural(cluster.status.stranded_open, 'awaits', 'await')} a decision.`,
+    heading('Ledger', `Writes that a takeover undid before they had left their region. ${awaiting(cluster.status)}`,
       h('button', { onclick: page.refresh }, 'Refresh')),
     h('.toolbar',
       search('Only one tenant, by its whole name', tenant, name => { location.hash = `#/ledger${query({ tenant: name, state })}`; }),
@@ -72,6 +73,16 @@ function prospect({ kind, conflict, conflict_key: key, before_unknown }, earlier
     key: 'A different write has since used its idempotency key.',
     tenant: 'The tenant that it was written to was not created again.',
   }[conflict] ?? 'Its records are as it found them.';
+}
+
+function awaiting({ stranded_open: open, stranded_complete: complete }) {
+  if (!complete && open === 0) return 'How many await a decision is not yet known.';
+  return `${complete ? '' : 'At least '}${plural(open, 'awaits', 'await')} a decision.`;
+}
+
+function incomplete({ deposed, stranded_complete: complete }) {
+  if (complete) return 'This page was read before the ledger was complete. Refresh it.';
+  return deposed ? `The ledger is not complete: what ${title(deposed)} stranded is not known until it has rejoined.` : 'The ledger may not be complete. The overview shows what is wrong.';
 }
 
 function stranded(item, earlier, learn) {

@@ -1,10 +1,10 @@
 // The three ways that tenants change hands. Each is an order to this region.
 
-import { get, post, watch } from '../lib/api.js';
+import { get, post, statusAt, watch } from '../lib/api.js';
 import { bound } from '../lib/cluster.js';
 import { confirm } from '../lib/dialog.js';
 import { h, redraw } from '../lib/dom.js';
-import { count, duration, plural, title } from '../lib/format.js';
+import { bounded, count, duration, plural, title } from '../lib/format.js';
 import { badge, fact, prose, shown, trouble } from '../lib/parts.js';
 
 export function progress({ state, done, total }) {
@@ -66,7 +66,7 @@ export function failback(cluster) {
 export function failover({ there }) {
   confirm(open => {
     // What is at risk grows while the operator reads, so the dry run is repeated.
-    const plan = watch(() => post('failovers', { from: there, dry_run: true }).catch(problem => {
+    const plan = watch(() => post('failovers', { from: there, dry_run: true }).then(askDirectly).catch(problem => {
       throw Object.assign(problem, { uncertain: false });
     }), { everyMs: 3000, signal: open });
     let down = false;
@@ -89,12 +89,22 @@ export function failover({ there }) {
   });
 }
 
-function dryRun({ from, tenants, events_at_risk, seconds_at_risk, warnings, tenant_names }) {
+/** Asks the region that is to be taken over, if this one could not. A browser often reaches both sides of a cut. */
+async function askDirectly(plan) {
+  const status = !plan.events_counted && await statusAt(plan.from_urls);
+  if (status?.region !== plan.from) return plan;
+  return {
+    ...plan, from_alive: true, events_counted: status.shards_silent === 0, events_at_risk: Math.max(plan.events_at_risk, status.link.backlog_events),
+    warnings: plan.from_alive ? plan.warnings : [`${plan.from} is alive, and only cut off: it has just answered this browser`, ...plan.warnings],
+  };
+}
+
+function dryRun({ from, from_alive, tenants, events_at_risk, events_counted, seconds_at_risk, warnings, tenant_names }) {
   return h('.dry-run',
     h('p', 'This is a dry run. Nothing has changed yet.'),
-    h('dl.facts', fact('Tenants that move', count(tenants)), fact('Known to be missing', plural(events_at_risk, 'event')), fact('Writes at risk', bound(seconds_at_risk) === Infinity ? 'Any: the lag is unknown' : `The last ${duration(seconds_at_risk)}`)),
+    h('dl.facts', fact('Tenants that move', count(tenants)), fact('Events not sent', bounded(events_at_risk, events_counted)), fact('Writes at risk', bound(seconds_at_risk) === Infinity ? 'Any: the lag is unknown' : `The last ${duration(seconds_at_risk)}`)),
     h('p', `Whatever ${title(from)} acknowledged and has not sent will be stranded: undone, and kept in the ledger for you to replay or discard.`),
-    warnings.map(warning => h('p.notice.warn', prose(`${warning}.`))),
+    warnings.map((warning, i) => h('p.notice', { class: from_alive && i === 0 ? 'bad' : 'warn' }, prose(`${warning}.`))),
     tenant_names.length > 0 && h('details',
       h('summary', tenant_names.length < tenants ? `The first ${count(tenant_names.length)} of the tenants` : 'Which tenants'),
       h('p.name', { tabindex: 0 }, tenant_names.join(', '))));

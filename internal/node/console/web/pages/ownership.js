@@ -2,7 +2,7 @@
 
 import { get, watch } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { count, moment, plural, title } from '../lib/format.js';
+import { bounded, count, moment, plural, title } from '../lib/format.js';
 import { badge, elsewhere, empty, heading, panel, prose, regionName, shown, table } from '../lib/parts.js';
 import { getLosses, lossPanel, span } from './losses.js';
 import { failback, failover, move, progress } from './orders.js';
@@ -54,6 +54,6 @@ function listTakeovers({ items }) {
   const losses = windows => windows.length > 0 && h('p.bad', `${plural(windows.length, 'log')} may have lost writes made ${span(windows)}.`);
   return table(['Term', 'From', 'When', 'Reason', '#Tenants', '#Stranded writes', '#Moves undone', '#Creations undone'], items.toReversed().map(each => [
     each.term, regionName(each.from), moment(each.unix_ms), h('.wraps', each.reason && prose(each.reason), losses(each.loss_windows)),
-    count(each.tenants), count(each.stranded_writes), count(each.undone_moves), count(each.undone_creations),
+    count(each.tenants), bounded(each.stranded_writes, each.complete), bounded(each.undone_moves, each.complete), bounded(each.undone_creations, each.complete),
   ]));
 }
