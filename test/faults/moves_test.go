@@ -3,10 +3,13 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
 )
 
 func TestMovesThereAndBackAtOnce(t *testing.T) {
@@ -81,20 +84,31 @@ func TestAMoveOutlivesEveryNode(t *testing.T) {
 	r.finishUnharmed()
 }
 
-// interruptedMove has East give its tenants away just as the link fails.
-func (r *run) interruptedMove() (heal func()) {
+// interruptedMove has East give its tenants away just as the link fails. The cut must come while the move
+// of eastShop is on the link, so it follows as soon as East shows that move, and may take several tries.
+func (r *run) interruptedMove() {
 	r.t.Helper()
+	owner := func(region pb.Region) pb.Region {
+		request := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: eastShop}}}
+		return r.Ask(region, request).Response.GetTenant().GetOwner()
+	}
 	r.eventually("a move is accepted and goes unheard", func() error {
-		heal = r.cut()
-		call := r.Ask(east, move(west, allTenants(east)...))
-		if !call.OK() {
-			heal()
-			r.settled()
-			return errors.New(call.String())
+		operation := r.must(east, move(west, allTenants(east)...)).GetOperation()
+		for end := time.Now().Add(harness.Patience); owner(east) != west && time.Now().Before(end); {
+			time.Sleep(time.Millisecond)
 		}
-		return nil
+		heal := r.cut()
+		r.linkDown(west)
+		if owner(west) == east {
+			return nil
+		}
+		heal()
+		r.settled()
+		r.ended(east, operation)
+		r.operate(west, move(east, allTenants(east)...))
+		return errors.New("the move crossed before the cut")
 	})
-	return heal
+	r.status(east, "names tenants in transit", func(s *pb.StatusResponse) bool { return slices.Contains(s.TenantsInTransitNames, eastShop) })
 }
 
 func TestATimeoutNeverForcesAMove(t *testing.T) {
