@@ -52,9 +52,9 @@ func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 		"empty disks": func(*cluster) []*vfs.MemFS { return nil },
 		"old disks":   func(c *cluster) []*vfs.MemFS { return c.disks(west) },
 		"old disks with a move that is yet to arrive": func(c *cluster) []*vfs.MemFS {
-			c.sever()
-			c.must(west, move(east, "bolt"))
-			c.Run(time.Second)
+			c.cutAsTenantsAreGivenUp(west, "bolt")
+			equal(c, "bolt's owner, as West has it", c.tenant(west, "bolt").GetOwner(), east)
+			equal(c, "bolt's owner, as East has it", c.tenant(east, "bolt").GetOwner(), west)
 			return c.disks(west)
 		},
 	} {

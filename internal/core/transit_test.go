@@ -42,13 +42,13 @@ func TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut(t *testing.T) {
 	c.done(east, o, 30)
 }
 
-// cutAsTenantsAreGivenUp moves tenants to West, and cuts the link as East applies the first shard's move.
-func (c *cluster) cutAsTenantsAreGivenUp(tenants []string) *pb.Operation {
+// cutAsTenantsAreGivenUp moves tenants out of a region, and cuts the link as it applies the first shard's move.
+func (c *cluster) cutAsTenantsAreGivenUp(owner pb.Region, tenants ...string) *pb.Operation {
 	c.Blocked = func(from, to machine.Peer) bool {
-		return from.Site.Region().Valid() && to.Site.Region() == from.Site.Region().Other() && slices.ContainsFunc(c.nodes[east], (*node).hasMoved)
+		return from.Site.Region().Valid() && to.Site.Region() == from.Site.Region().Other() && slices.ContainsFunc(c.nodes[owner], (*node).hasMoved)
 	}
-	o := c.begin(east, move(west, tenants...))
-	c.Run(3 * time.Second)
+	o := c.begin(owner, move(owner.Other(), tenants...))
+	c.Run(time.Second)
 	c.sever()
 	return o
 }
@@ -70,7 +70,8 @@ func TestTheStatusNamesTenantsThatACutCaughtInTransit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, tenants := newShops(t, 300)
-			o := c.cutAsTenantsAreGivenUp(tenants)
+			o := c.cutAsTenantsAreGivenUp(east, tenants...)
+			c.Run(2 * time.Second)
 			status := c.status(east)
 			equal(c, "tenants that West owns", c.status(west).TenantsOwned, 0)
 			equal(c, "tenants in transit", status.TenantsInTransit, 300-status.TenantsOwned)
