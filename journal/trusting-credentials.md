@@ -28,6 +28,21 @@ do. The bootstrap token needs none of this, so an operator can always vouch.
 **The price.** A region whose directory has had no leader for 6 s used to serve unconfirmed reads to every caller. It now answers
 `unavailable` to all but the bootstrap admin, and clients go to the other region. It could not have heard of a revocation.
 
+## On real processes
+
+On `homeport local` under `homeport record --rate 800`, every node was asked 50 times a second with a good token and with each revoked one.
+No revoked token was honoured, and the good one was never `unauthenticated`.
+
+| Fault | The revocation took | `unavailable` for the good token |
+|---|---|---|
+| None | under 0.01 s | Never |
+| In a cut, each node of East frozen in turn | 7.2, 15.0 and 6.2 s | Only at the frozen node, 0 to 12 times as it woke |
+| East frozen for 9 s | 0.01 s, in West | 2 or 3 times a node |
+| East killed and restarted | 0.01 s, in West | About 75 times a node, or under 2 s |
+
+The 15 s is the time limit of an order, so that request most likely went to the directory's leader just as it froze; the retry was answered at
+once. Any order that is passed to a frozen leader waits so long, and that is not mended.
+
 ## Two rotations in one cut
 
 Each side revoked the old secret and added its own, and the union had both. Now only the latest secret of a name is valid. A new one is dated
