@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +105,34 @@ func TestOldDisksNeverLoseAWriteInSilence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACurrentLogDoesNotVouchForAnOldStore(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	old, _ := c.loseAWrite()
+	noise := make([]byte, 50_000)
+	for i := range noise {
+		noise[i] = byte(c.Rand.Uint32())
+	}
+	for range 100 { // enough for the log to drop what only the newer store has
+		c.must(east, put("acme", "a", fmt.Sprintf(`"%x"`, noise), ""))
+	}
+	c.Run(10 * time.Second)
+	const store = "data/copies/store"
+	disks := c.disks(east)
+	for i, disk := range disks {
+		if err := disk.RemoveAll(store); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := vfs.Clone(old[i], disk, store, store); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.crashWith(east, disks)
+	c.heal()
+	c.converge()
+	equal(c, "that the writes are gone", c.tenant(east, "acme").Seq < 100, true)
+	equal(c, "the alarm", c.hasAlarm(west, "may have been lost"), true)
 }
 
 func TestDisksThatAreProvedCurrentRaiseNoAlarm(t *testing.T) {

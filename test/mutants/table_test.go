@@ -282,7 +282,7 @@ var mutants = []mutant{
 	},
 	{
 		"arm the watermark before catching up",
-		[]edit{{"replica/watermark.go", "case w.armed() || !h.Ready():", "case w.armed():"}},
+		[]edit{{"replica/watermark.go", "case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):", "case w.armed():"}},
 		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
 	},
 

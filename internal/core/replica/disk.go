@@ -15,6 +15,8 @@ import (
 type storedCopy struct {
 	log     *raftLog
 	applied *replicapb.Applied
+	// shortened says that the store was too old for the log, whose entries therefore had to be dropped.
+	shortened bool
 }
 
 func (h *Host) emptyCopy(id GroupID) storedCopy {
@@ -77,7 +79,9 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
+		last := c.log.last().index
 		c.log.alignWith(c.applied)
+		c.shortened = c.log.last().index < last
 		copies = append(copies, c)
 	}
 	return copies

@@ -99,7 +99,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	if err != nil {
 		return nil, explain(err, c.Dir)
 	}
-	current := h.openWatermark()
+	current := h.openWatermark(copies)
 	for _, stored := range copies {
 		h.openGroup(stored).intact = current
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/replica/durable"
 )
@@ -32,14 +33,15 @@ const diskNameBytes = 8
 
 func (l location) position() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
 
-// openWatermark reports whether the log that was just replayed holds all that this node ever acknowledged.
-func (h *Host) openWatermark() (current bool) {
+// openWatermark reports whether the copies that were just read hold all that this node ever acknowledged.
+func (h *Host) openWatermark(copies []storedCopy) (current bool) {
 	w, path := &h.watermark, h.folder.path(diskNameFile)
 	if w.memory = h.config.Watermark; w.memory == nil {
 		w.memory = make([]byte, WatermarkBytes)
 	}
 	w.name, _ = durable.ReadFile(h.config.FS, path) // a disk without a name is not proved current
-	if w.armed() && h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:]) {
+	reaches := h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
+	if w.armed() && reaches && !slices.ContainsFunc(copies, func(c storedCopy) bool { return c.shortened }) {
 		return true
 	}
 	w.disarm()
@@ -67,7 +69,7 @@ func (w *watermark) disarm() {
 // armWatermark runs once a tick. It waits until every replica has caught up, and then until that is durable.
 func (h *Host) armWatermark() {
 	switch w := &h.watermark; {
-	case w.armed() || !h.Ready():
+	case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):
 	case w.armsAfter == 0:
 		w.armsAfter = h.syncer.request()
 		h.turnSoon()
@@ -75,3 +77,5 @@ func (h *Host) armWatermark() {
 		copy(w.memory, w.name)
 	}
 }
+
+func (g *Group) behind() bool { return !g.status.Ready }
