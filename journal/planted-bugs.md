@@ -55,6 +55,9 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | expire keys while a region is deposed | shard: `TestIdempotencyKeysAreKeptWhileARegionIsDeposed` | new |
 | P3 | serve a token that has not arrived | core: `TestAWriteIsReadInTheOtherRegionWithItsToken` |  |
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
+| P1 | take any disk with the right name for current | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
+| P1 | arm the watermark before catching up | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
+| P4 | give a tenant up without a round trip | core: `TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut` | new |
 | P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
 | P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
 | P4 | report no lag when none is known | core: `TestARegionThatRestartsInACutDoesNotKnowItsLag` |  |
