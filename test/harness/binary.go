@@ -20,7 +20,26 @@ import (
 // Binary returns the path of homeport, built from this tree.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return built(t, withRace)
+	}
+	return PlainBinary(t)
+}
+
+// PlainBinary never has the race detector, which multiplies a node's memory. It is for tests that measure that.
+func PlainBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, withoutRace)
+}
+
+var (
+	withRace    = sync.OnceValues(func() (string, error) { return build("test-race", "-race") })
+	withoutRace = sync.OnceValues(func() (string, error) { return build("test") })
+)
+
+func built(t testing.TB, once func() (string, error)) string {
+	t.Helper()
+	path, err := once()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,17 +55,14 @@ func Run(t testing.TB, arguments ...string) (string, error) {
 	return string(output), err
 }
 
-// build leaves the binary in bin/test, where go build finds it up to date for the next package.
-var build = sync.OnceValues(func() (string, error) {
+// build leaves the binary in a folder under bin, where go build finds it up to date for the next package.
+func build(under string, flags ...string) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", err
 	}
 	root := filepath.Dir(string(bytes.TrimSpace(module)))
-	dir, flags := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		dir, flags = dir+"-race", append(flags, "-race")
-	}
+	dir := filepath.Join(root, "bin", under)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -60,13 +76,13 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 
 	path := filepath.Join(dir, "homeport")
-	command := exec.Command("go", append(flags, "-o", path, "./cmd/homeport")...)
+	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false"}, flags, []string{"-o", path, "./cmd/homeport"})...)
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build homeport: %w\n%s", err, output)
 	}
 	return path, dependOnSources(root)
-})
+}
 
 // dependOnSources looks at each source of the binary. That is how go test learns that a result it
 // has cached depends on them, since the test does not import them.

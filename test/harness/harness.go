@@ -35,7 +35,10 @@ type Cluster struct {
 // shards, a witness and a round trip of 70 ms. It waits its turn, so call t.Parallel before it.
 func Start(t testing.TB, o local.Options) *Cluster {
 	t.Helper()
-	o.Binary, o.BasePort, o.Dir, o.Tethered = Binary(t), Ports(t), Dir(t), true
+	if o.Binary == "" {
+		o.Binary = Binary(t)
+	}
+	o.BasePort, o.Dir, o.Tethered = Ports(t), Dir(t), true
 	o.Shards, o.Memory = cmp.Or(o.Shards, 8), cmp.Or(o.Memory, "512MiB")
 	cluster, err := local.Up(t.Context(), o)
 	if err != nil {
