@@ -178,13 +178,13 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 		size += len(n.queue[count].encoded) + requestOverhead
 		count++
 	}
-	frame = make(codec.Frame, 0, size)
+	frame, wall := make(codec.Frame, 0, size), time.Now()
 	for _, k := range n.queue[:count] {
 		n.lastID++
 		n.sent[n.lastID] = k
 		k.attempts++
 		k.left = now
-		frame = appendRequest(frame, k.encoded, n.lastID)
+		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall))
 	}
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
@@ -194,17 +194,19 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 const (
 	requestsField   = 1 // of a RequestBatch
 	idField         = 1 // of a Request
-	requestOverhead = 16
+	timeoutField    = 13
+	requestOverhead = 24
 )
 
 // appendRequest adds a request to a batch. Of a field that occurs twice the last counts, so a
-// request is encoded once and each attempt appends its own id.
-func appendRequest(frame, encoded []byte, id uint64) []byte {
+// request is encoded once and each attempt appends its own id, and the time that it has left.
+func appendRequest(frame, encoded []byte, id uint64, left time.Duration) []byte {
+	extra := make([]byte, 0, requestOverhead)
+	extra = protowire.AppendVarint(protowire.AppendTag(extra, idField, protowire.VarintType), id)
+	extra = protowire.AppendVarint(protowire.AppendTag(extra, timeoutField, protowire.VarintType), uint64(pb.TimeoutMs(left)))
 	frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
-	frame = protowire.AppendVarint(frame, uint64(len(encoded)+protowire.SizeTag(idField)+protowire.SizeVarint(id)))
-	frame = append(frame, encoded...)
-	frame = protowire.AppendTag(frame, idField, protowire.VarintType)
-	return protowire.AppendVarint(frame, id)
+	frame = protowire.AppendVarint(frame, uint64(len(encoded)+len(extra)))
+	return append(append(frame, encoded...), extra...)
 }
 
 // sleep reports whether the time passed before the context ended.

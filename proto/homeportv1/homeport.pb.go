@@ -117,6 +117,8 @@ type Request struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Ask the other region, over the link. Only for status, list_nodes, and get_tenant without a token.
 	Far bool `protobuf:"varint,14,opt,name=far,proto3" json:"far,omitempty"`
+	// How long the caller will wait. A request that is still queued then is refused, and not applied. Zero means no limit.
+	TimeoutMs uint32 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Commit
@@ -193,6 +195,13 @@ func (x *Request) GetFar() bool {
 		return x.Far
 	}
 	return false
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1054,10 +1063,12 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\"\xf1\r\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\"\x90\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03far\x18\x0e \x01(\bR\x03far\x124\n" +
+	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x124\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.homeport.v1.CommitRequestH\x00R\x06commit\x12+\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.homeport.v1.GetRequestH\x00R\x03get\x12.\n" +
 	"\x04list\x18\x04 \x01(\v2\x18.homeport.v1.ListRequestH\x00R\x04list\x12G\n" +

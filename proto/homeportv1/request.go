@@ -2,6 +2,8 @@ package homeportv1
 
 import (
 	"cmp"
+	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -37,6 +39,17 @@ func (r *Request) Writes() bool {
 	return false
 }
 
+// AsksEveryShard reports whether a request is about the whole region, so that one becomes many.
+func (r *Request) AsksEveryShard() bool {
+	switch body := r.GetBody().(type) {
+	case *Request_Status, *Request_ListTenants, *Request_ListTakeovers:
+		return true
+	case *Request_ListStranded:
+		return body.ListStranded.GetTenant() == ""
+	}
+	return false
+}
+
 // MayAskFar reports whether a request may be put to the other region: it changes nothing, waits for
 // nothing, and has a small answer.
 func (r *Request) MayAskFar() bool {
@@ -46,6 +59,16 @@ func (r *Request) MayAskFar() bool {
 // Token returns the token that a read is to be served at or after, if any.
 func (r *Request) Token() string {
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
+}
+
+// TimeoutMs returns a request's timeout_ms for a caller who will wait for so long.
+func TimeoutMs(left time.Duration) uint32 {
+	return uint32(min(max(left.Milliseconds()+1, 1), math.MaxUint32))
+}
+
+// Expired reports whether the caller has given up on a request that has waited for so long.
+func (r *Request) Expired(waited time.Duration) bool {
+	return r.GetTimeoutMs() != 0 && waited >= time.Duration(r.TimeoutMs)*time.Millisecond
 }
 
 // Message returns the body of a response, of whatever kind it is. The response must have one.
