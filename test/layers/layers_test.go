@@ -31,6 +31,7 @@ var rows = [][]string{
 	{"core/directory"},
 	{"core/replica"},
 	{"core/packing", "core/call", "core/admission"},
+	{"core/quota"},
 	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"proto"},
 }

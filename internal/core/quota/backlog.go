@@ -1,0 +1,44 @@
+package quota
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// BurstPatience is how long work may wait its turn, unless there is an overload.
+	BurstPatience = 2500 * time.Millisecond
+	// A burst has all arrived within burstTime. The Go client spreads its retries over a second and a half.
+	burstTime    = 2 * time.Second
+	samplePeriod = 500 * time.Millisecond
+)
+
+// Backlog tells a burst from an overload, by whether the work that waits is shrinking.
+//
+// How much waits does not tell. When a region takes over, the writes of the last seven seconds arrive
+// together: that is a long queue, but it shrinks from then on, and each is worth its wait. At three times
+// what a node can do the queue only grows, and waiting just makes every answer late. The zero value is ready.
+type Backlog struct {
+	standing       bool
+	since, sampled machine.Instant
+	length         int // when it was sampled
+	overloaded     bool
+}
+
+// Observe takes the amount that waits now, in any unit.
+func (b *Backlog) Observe(length int, now machine.Instant) {
+	switch {
+	case length == 0:
+		*b = Backlog{}
+	case !b.standing:
+		*b = Backlog{standing: true, since: now, sampled: now, length: length}
+	case now.Sub(b.sampled) >= samplePeriod:
+		// Shedding shrinks the queue too, so an overload is over only when the queue has emptied.
+		b.overloaded = b.overloaded || now.Sub(b.since) >= burstTime && length >= b.length
+		b.sampled, b.length = now, length
+	}
+}
+
+// Overloaded reports whether work should be shed rather than kept waiting.
+func (b *Backlog) Overloaded() bool { return b.overloaded }

@@ -1,0 +1,120 @@
+package quota
+
+import (
+	"fmt"
+	"sync"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Memory shares some bytes between payers. It is safe from any goroutine.
+//
+// The more a payer holds, the more it must leave free. So one tenant alone gets half of the bytes, and one
+// credential three quarters, however many tenants it names. Ten that flood get a little under a tenth
+// each, and what they cannot have is there for the next who asks. Nobody needs to know how many there are.
+type Memory struct {
+	limit int
+
+	mu                   sync.Mutex
+	held                 int
+	credentials, tenants table[int]
+}
+
+// NewMemory returns so many bytes to share.
+func NewMemory(limit int) *Memory { return &Memory{limit: limit} }
+
+// Holding is some bytes that a payer holds.
+type Holding struct {
+	Payer
+	Bytes int
+}
+
+// Reserve charges a payer for bytes that it is about to hold, or reports that they are more than its share.
+func (m *Memory) Reserve(h Holding) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fits := m.fits(h)
+	if fits {
+		m.add(h.Payer, h.Bytes)
+	}
+	return fits
+}
+
+// Fits reports whether Reserve would succeed.
+func (m *Memory) Fits(h Holding) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.fits(h)
+}
+
+// Charge is Reserve for bytes that cannot be refused, such as the answer to a write that has been made.
+func (m *Memory) Charge(h Holding) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.add(h.Payer, h.Bytes)
+}
+
+// Release gives back what was reserved or charged.
+func (m *Memory) Release(holdings ...Holding) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, h := range holdings {
+		m.add(h.Payer, -h.Bytes)
+	}
+	if m.held < 0 {
+		panic(fmt.Sprintf("quota: %d more bytes were released than were held", -m.held))
+	}
+}
+
+// Held returns the bytes that all payers hold.
+func (m *Memory) Held() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held
+}
+
+func (m *Memory) fits(h Holding) bool {
+	tenant, credential := least(m.tenants.cellsOf(h.tenant)), least(m.credentials.cellsOf(h.credential))
+	if tenant == 0 && m.held <= m.limit/4 {
+		return true // or the largest ledger page could never be had from the smallest node
+	}
+	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*(m.limit-m.held-h.Bytes)
+}
+
+func least(first, second *int) int { return min(*first, *second) }
+
+func (m *Memory) add(p Payer, bytes int) {
+	a, b := m.tenants.cellsOf(p.tenant)
+	c, d := m.credentials.cellsOf(p.credential)
+	m.held, *a, *b, *c, *d = m.held+bytes, *a+bytes, *b+bytes, *c+bytes, *d+bytes
+}
+
+// What a request takes beyond its own bytes, from its arrival until its answer.
+const (
+	requestBytes = 1 << 10  // its decoded form, its job and its timers
+	itemBytes    = 256      // an operation of a commit, which can be five bytes on the wire
+	nameBytes    = 32       // a tenant of a move
+	listBytes    = 15 << 10 // a usual page
+	// A question that is put to every shard, or to every node, holds their answers until the last has come.
+	surveyBytes = 256 << 10
+	// A read that waits for a token or a log entry is looked at again whenever its shard applies anything.
+	// That takes time and not memory, but weighing it so is what keeps such reads few.
+	waitingBytes = 7 << 10
+)
+
+// Weight returns the bytes to reserve for a request that had so many on the wire. They count twice, since
+// a write is also encoded for Raft or for another node. Fields that this node does not know are kept with
+// the request, and count like the rest.
+func Weight(request *pb.Request, encoded int) int {
+	weight := requestBytes + 2*encoded + itemBytes*len(request.GetCommit().GetOps()) + nameBytes*len(request.GetMove().GetTenants())
+	if request.Token() != "" || request.GetReadLog() != nil {
+		weight += waitingBytes
+	}
+	switch {
+	case request.GetList() != nil:
+		weight += listBytes
+	case request.AsksEveryShard():
+		weight += surveyBytes
+	}
+	return weight
+}

@@ -1,0 +1,52 @@
+// Package quota charges callers for the memory and the time that their requests take, so that none can
+// take a node from the rest.
+//
+// Work is done for a [Payer], which is one tenant under one credential. Whatever does work for callers needs
+// up to four things, in this order:
+//
+//   - [Memory.Reserve] before it holds bytes for a payer, and [Memory.Release] when it lets go of them.
+//   - A [Queue], if the work may have to wait, so that payers take turns.
+//   - A [Backlog], to tell a burst that is worth waiting out from an overload that is not.
+//   - [Time.Charge] once the work is done. A payer that is overdrawn should be served apart, or later.
+//
+// Memory and Time keep nothing for each payer, so a caller who names a million tenants costs them nothing.
+// They count in a fixed table, where a payer has two cells and is judged by the lesser. A payer is taken
+// for another only if it shares both cells with it, which happens to one pair in sixteen million.
+//
+// Nothing here bears on what is right, only on whether and when it happens.
+package quota
+
+import (
+	"reflect"
+
+	"github.com/zeebo/xxh3"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Payer is whoever is charged for some work.
+type Payer struct{ credential, tenant uint64 }
+
+// PayerOf returns the payer for a tenant's work under a credential. The tenant may be empty.
+func PayerOf(credential, tenant string) Payer {
+	hash := xxh3.HashString(credential)
+	return Payer{hash, xxh3.HashStringSeed(tenant, hash)}
+}
+
+// PayerFor returns the payer of a request. Each kind of request that names no tenant is a payer of its
+// own, so that a credential's flood of one kind leaves room for its requests of the others.
+func PayerFor(credential string, request *pb.Request) Payer {
+	if tenant := request.Tenant(); tenant != "" || request.Body == nil {
+		return PayerOf(credential, tenant)
+	}
+	return PayerOf(credential, reflect.TypeOf(request.Body).String())
+}
+
+const cells = 4096
+
+// table has a number for each payer, or for each credential.
+type table[T any] [2 * cells]T
+
+func (t *table[T]) cellsOf(hash uint64) (first, second *T) {
+	return &t[hash%cells], &t[cells+hash>>32%cells]
+}

@@ -1,0 +1,120 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const mib = 1 << 20
+
+// flood has some tenants of a credential take turns to reserve memory until none can, and returns what they got.
+func flood(m *Memory, credential string, tenants int) (held []Holding) {
+	for before := -1; before < len(held); {
+		before = len(held)
+		for i := range tenants {
+			if h := (Holding{PayerOf(credential, fmt.Sprint("hog-", i)), 1 << 10}); m.Reserve(h) {
+				held = append(held, h)
+			}
+		}
+	}
+	return held
+}
+
+func TestFloodsLeaveMemoryForTheRest(t *testing.T) {
+	for _, c := range []struct{ tenants, leastMiB, mostMiB int }{{1, 31, 32}, {10, 44, 46}, {1000, 47, 48}} {
+		m := NewMemory(64 * mib)
+		held := flood(m, "shop", c.tenants)
+		if m.Held() < c.leastMiB*mib || m.Held() > c.mostMiB*mib {
+			t.Errorf("%d tenants hold %d bytes", c.tenants, m.Held())
+		}
+		if !m.Fits(Holding{PayerOf("shop", "neighbour"), 8 << 10}) || !m.Fits(Holding{PayerOf("other", "hog-0"), 4 * mib}) {
+			t.Errorf("%d tenants left no room for the rest", c.tenants)
+		}
+		if m.Release(held...); m.Held() != 0 || len(flood(m, "shop", c.tenants)) != len(held) {
+			t.Errorf("%d tenants were not given their memory back", c.tenants)
+		}
+	}
+}
+
+func TestMemoryIsBoundedHoweverManyCredentialsCome(t *testing.T) {
+	m := NewMemory(64 * mib)
+	for i := range 1000 {
+		flood(m, fmt.Sprint(i), 3)
+	}
+	if m.Held() > 64*mib {
+		t.Errorf("they hold %d bytes", m.Held())
+	}
+}
+
+func TestNoTenantIsTakenForAHog(t *testing.T) {
+	m, spent := NewMemory(64*mib), &Time{}
+	flood(m, "shop", 1)
+	spent.Charge(PayerOf("shop", "hog-0"), time.Second, 0)
+	for i := range 40_000 {
+		if p := PayerOf("shop", fmt.Sprint("tenant-", i)); !m.Fits(Holding{p, mib}) || spent.Overdraft(p, 0) > 0 {
+			t.Errorf("tenant %d pays for the hog", i)
+		}
+	}
+}
+
+func TestAnOverdraftIsForgottenSoon(t *testing.T) {
+	var spent Time
+	modest, hog, now := PayerOf("shop", "modest"), PayerOf("shop", "hog"), machine.Instant(0)
+	for range 10_000 {
+		now = now.Add(time.Millisecond)
+		spent.Charge(modest, 150*time.Microsecond, now)
+		spent.Charge(hog, time.Millisecond, now)
+	}
+	if spent.Overdraft(modest, now) > 0 || spent.Overdraft(hog, now) == 0 || spent.Overdraft(hog, now.Add(longestOverdraft)) > 0 {
+		t.Errorf("the overdrafts are %v and %v", spent.Overdraft(modest, now), spent.Overdraft(hog, now))
+	}
+}
+
+func TestCredentialsTakeTurnsAndSoDoTheirTenants(t *testing.T) {
+	var q Queue[string]
+	drain := func() (order []string) {
+		for !q.Empty() {
+			item, _ := q.Pop(q.Next())
+			order = append(order, item)
+		}
+		return order
+	}
+	for _, item := range []string{"Aa1", "Aa2", "Aa3", "Ab1", "Ac1", "Bd1", "Bd2", "Ce1"} {
+		q.Push(PayerOf(item[:1], item[1:2]), item)
+	}
+	q.PushFront(PayerOf("B", "d"), "Bd0")
+	q.Suspend(PayerOf("C", "e"))
+	if got := drain(); !slices.Equal(got, []string{"Aa1", "Bd0", "Ab1", "Bd1", "Ac1", "Bd2", "Aa2", "Aa3"}) {
+		t.Errorf("the order is %v", got)
+	}
+	q.Resume(PayerOf("C", "e"))
+	if got := drain(); !slices.Equal(got, []string{"Ce1"}) || len(q.payers)+len(q.credentials) > 0 {
+		t.Errorf("the suspended payer had %v, and %d payers are remembered", got, len(q.payers))
+	}
+}
+
+func TestABacklogIsAnOverloadOnlyIfItKeepsGrowing(t *testing.T) {
+	for name, c := range map[string]struct {
+		lengthAt   func(ms int) int
+		overloaded bool
+	}{
+		"a burst":          {func(ms int) int { return min(10*ms, 20_000-3*ms) }, false},
+		"a flood":          {func(ms int) int { return ms }, true},
+		"a node at a halt": {func(int) int { return 100 }, true},
+	} {
+		var b Backlog
+		for ms := range 6000 {
+			b.Observe(c.lengthAt(ms), machine.Instant(ms)*machine.Instant(time.Millisecond))
+		}
+		if b.Overloaded() != c.overloaded {
+			t.Errorf("%s: overloaded is %v", name, b.Overloaded())
+		}
+		if b.Observe(0, machine.Instant(time.Minute)); b.Overloaded() {
+			t.Errorf("%s: an empty queue is overloaded", name)
+		}
+	}
+}
