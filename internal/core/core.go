@@ -6,6 +6,7 @@ package core
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,7 @@ type Config struct {
 	Cluster     string
 	MemoryBytes int64
 	CacheBytes  int64
+	PassedBytes int
 	Shards      int
 	Watermark   []byte
 
@@ -78,7 +80,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic,
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
@@ -118,6 +120,11 @@ func (c *Core) alone() bool {
 // Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.
 func (c *Core) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	c.router.Submit(actor, requests, reply)
+}
+
+// Read is Submit for gets and lists; see router.Router.Read. Safe from any goroutine.
+func (c *Core) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	c.router.Read(actor, reads, reply)
 }
 
 // Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.

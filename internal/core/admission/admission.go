@@ -29,7 +29,9 @@ import (
 type Cost int
 
 // CostOf estimates the work of replicating and applying some records.
-func CostOf(records, bytes int) Cost { return Cost(max(records, 1) + bytes/2048) }
+func CostOf(records, bytes int) Cost { return Cost(max(records, 1) + bytes/bytesPerCost) }
+
+const bytesPerCost = 2048
 
 const (
 	// period is how often the window and the pace are reviewed.
@@ -73,7 +75,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[string]*tenant{}, excess: c.pacedLane()}
+	c.writes = writes{control: c, tenants: map[string]*tenant{}, probations: map[string]*probation{}, excess: c.pacedLane()}
 	return c
 }
 

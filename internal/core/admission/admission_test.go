@@ -133,6 +133,45 @@ func TestAStallIsNotAnOverload(t *testing.T) {
 	}
 }
 
+// A takeover lets the writes of several seconds arrive within one. The busiest tenant has a tenth of them.
+func TestTheBurstAfterATakeoverIsNotShed(t *testing.T) {
+	n := newNode()
+	steady := n.offer("t", 5000, capacity/4, 1)
+	n.settle(steady)
+	burst, busiest := n.offer("waited", 5000, capacity*3/2, 1), n.offer("busiest", 1, capacity/6, 1)
+	n.world.Run(time.Second)
+	burst.perSecond, busiest.perSecond = 0, 0
+	if n.world.Run(5 * time.Second); steady.shed+burst.shed+busiest.shed > 0 {
+		t.Errorf("%d steady writes were shed, %d of the burst, and %d of the busiest tenant", steady.shed, burst.shed, busiest.shed)
+	}
+}
+
+// costlyWrite has the cost of a small write, and then reads the most that one may.
+type costlyWrite struct{ write }
+
+func (w costlyWrite) Admit(p Pass) {
+	const read = 24 << 20
+	w.node.work(capacity/100, func() {
+		w.traffic.waits = append(w.traffic.waits, 0)
+		p.Settle(read)
+		p.End(false)
+	})
+}
+
+func TestATenantPaysAfterwardsForWhatItsWritesRead(t *testing.T) {
+	n := newNode()
+	others, hog := n.offer("t", 1000, 1000, 1), &traffic{}
+	var send func()
+	send = func() {
+		n.Write("hog", 24, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: hog}})
+		n.world.After(time.Millisecond, send)
+	}
+	send()
+	if n.settle(others, hog); others.shed > 0 || others.p99() > 20*time.Millisecond || hog.served() < 5 {
+		t.Errorf("the others' p99 was %v, and %d were shed; the hog was served %d a second", others.p99(), others.shed, hog.served())
+	}
+}
+
 func TestWritesAreShedWhenNoTurnComes(t *testing.T) {
 	n := newNode()
 	n.free = time.Hour
@@ -252,7 +291,7 @@ func TestALargeWriteDoesNotWaitBehindADrain(t *testing.T) {
 	n.conditions.Strained = true
 	n.drain()
 	large := n.offer("t", 10, 5, 2*allowance)
-	if n.settle(large); large.shed > 0 || large.p99() > patience/4 {
+	if n.settle(large); large.shed > 0 || large.p99() > 125*time.Millisecond {
 		t.Errorf("their p99 was %v, and %d were shed", large.p99(), large.shed)
 	}
 }

@@ -1,11 +1,11 @@
 package admission
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -18,9 +18,9 @@ const (
 	// what a flood can take of a fast machine, and the window what it can take of a slow one.
 	assuredPace   = 16_000
 	assuredWindow = 256
-	// A write waits for up to patience, which rides out a stall. But a line that has not emptied for
-	// that long is an overload, which waiting does not cure, and then a write waits for shortPatience.
-	patience      = 500 * time.Millisecond
+	// A write waits for up to patience, which rides out a stall or the burst after a takeover. But waiting
+	// does not cure an overload, and then a write waits for shortPatience.
+	patience      = quota.BurstPatience
 	shortPatience = 40 * time.Millisecond
 	sweepPeriod   = 20 * time.Millisecond
 )
@@ -43,8 +43,8 @@ type Pass struct {
 	asked machine.Instant
 }
 
-// writes is the lane of clients' writes. What waits in it is bounded by time, and by the gates of
-// the nodes where it entered.
+// writes is the lane of clients' writes. What waits in it is bounded by time, and by the memory that
+// the node's payers may hold.
 type writes struct {
 	control *Control
 	tenants map[string]*tenant // with anything waiting or under way
@@ -52,7 +52,10 @@ type writes struct {
 	flying  Cost
 	excess  *pacedLane // for the other tenants
 
-	standing machine.Instant // since when the line has not been empty, or zero
+	probations map[string]*probation // of the tenants that have lately made costly writes
+
+	waiting  int // writes, of all tenants
+	backlog  quota.Backlog
 	serving  bool
 	sweeping bool
 }
@@ -81,11 +84,11 @@ func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer
 	}
 	now := c.m.Now()
 	next := waiter{writer, cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
-	if len(w.line)+len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance {
+	if len(w.line)+len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, cost) {
 		w.admit(t, next)
 		return
 	}
-	t.waiting = append(t.waiting, next)
+	t.waiting, w.waiting = append(t.waiting, next), w.waiting+1
 	w.place(t)
 	w.serve()
 	w.sweepSoon()
@@ -108,7 +111,15 @@ func (p Pass) End(committed bool) {
 	w.serve()
 }
 
-func (t *tenant) fits() bool { return len(t.waiting) > 0 && t.allowed+t.waiting[0].cost <= allowance }
+// ready reports whether a tenant has a write that may go when its turn comes.
+func (w *writes) ready(t *tenant) bool { return len(t.waiting) > 0 && !w.held(t, t.waiting[0].cost) }
+
+func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
+
+func (w *writes) take(t *tenant) waiter {
+	w.waiting--
+	return pop(&t.waiting)
+}
 
 // place puts a tenant in the line for its next write, or forgets one that has nothing left.
 func (w *writes) place(t *tenant) {
@@ -117,6 +128,7 @@ func (w *writes) place(t *tenant) {
 		if t.allowed+t.excess == 0 && w.tenants[t.name] == t {
 			delete(w.tenants, t.name)
 		}
+	case !w.ready(t):
 	case t.fits():
 		if !t.inLine {
 			t.inLine, w.line = true, append(w.line, t)
@@ -136,16 +148,17 @@ func (w *writes) serve() {
 		t := pop(&w.line)
 		w.shedLate(t)
 		t.inLine = false
-		if t.fits() {
-			w.admit(t, pop(&t.waiting))
+		if w.ready(t) && t.fits() {
+			w.admit(t, w.take(t))
 		}
 		w.place(t)
 	}
 	w.serving = false
 	if len(w.line) == 0 {
-		w.standing = 0
+		w.backlog = quota.Backlog{} // Whatever still waits is beyond some tenant's allowance.
 	} else {
-		w.standing, w.control.contended = cmp.Or(w.standing, w.control.m.Now()), true
+		w.backlog.Observe(w.waiting, w.control.m.Now())
+		w.control.contended = true
 	}
 }
 
@@ -162,8 +175,8 @@ func (w *writes) admit(t *tenant, next waiter) {
 func (w *writes) serveExcess(t *tenant) {
 	w.shedLate(t)
 	t.inExcess = false
-	if len(t.waiting) > 0 && !t.fits() {
-		next := pop(&t.waiting)
+	if w.ready(t) && !t.fits() {
+		next := w.take(t)
 		t.excess += next.cost
 		w.excess.beginAt(w.excessPace(next.cost), next.cost)
 		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, excess: true})
@@ -183,9 +196,8 @@ func (w *writes) excessPace(cost Cost) float64 {
 // shedLate sheds from the front, so that those who are served have not waited long either.
 func (w *writes) shedLate(t *tenant) {
 	now := w.control.m.Now()
-	overloaded := w.standing != 0 && now.Sub(w.standing) > patience
-	for len(t.waiting) > 0 && (now >= t.waiting[0].expires || overloaded && now.Sub(t.waiting[0].asked) > shortPatience) {
-		pop(&t.waiting).Shed()
+	for len(t.waiting) > 0 && (now >= t.waiting[0].expires || w.backlog.Overloaded() && now.Sub(t.waiting[0].asked) > shortPatience) {
+		w.take(t).Shed()
 	}
 }
 

@@ -27,11 +27,18 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 
 // Admit checks again, since the lease may have lapsed meanwhile.
 func (c *candidate) Admit(pass admission.Pass) {
-	if !c.job.answered() && c.router.mayPropose(c.job, c.shard) {
-		c.router.propose(c.job, c.shard, pass.End)
-	} else {
-		pass.End(false)
+	r, j := c.router, c.job
+	if j.GetRequest().Expired(r.m.Now().Sub(j.began)) {
+		c.Shed() // its caller has gone
 	}
+	if j.answered() || !r.mayPropose(j, c.shard) {
+		pass.End(false)
+		return
+	}
+	r.propose(j, c.shard, func(result shard.Result) {
+		pass.Settle(result.ReadBytes)
+		pass.End(result.Response.GetCommit() != nil)
+	})
 }
 
 func (c *candidate) Shed() {
@@ -49,12 +56,12 @@ func (r *Router) admitMove(j *job, s *shard.Shard) {
 	switch {
 	case !r.mayMove(j, s):
 	case move.DryRun:
-		r.propose(j, s, func(bool) {})
+		r.propose(j, s, func(shard.Result) {})
 	default:
 		lane.Await(func() {
 			if !j.answered() && r.mayMove(j, s) {
 				lane.Begin(cost)
-				r.propose(j, s, func(bool) { lane.End(cost) })
+				r.propose(j, s, func(shard.Result) { lane.End(cost) })
 			}
 		})
 	}

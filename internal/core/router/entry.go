@@ -1,9 +1,13 @@
 package router
 
 import (
+	"iter"
+	"slices"
 	"sync"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
@@ -26,13 +30,18 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 		}
 	}
 	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
-	if len(reads) == 0 {
-		return
+	if len(reads) > 0 {
+		r.Read(actor, slices.Values(reads), reply)
 	}
-	rest = nil
+}
+
+// Read is Submit for gets and lists. It takes each only when it has done with the last, so that the caller can
+// time them, and stop.
+func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	var rest []*pb.Request
 	unconfirmed, reader := r.unconfirmed(), readers.Get().(*shard.Reader)
 	defer readers.Put(reader)
-	for _, request := range reads {
+	for request := range reads {
 		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
 			if response, answer := reader.Read(s, request); answer == shard.Final {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
@@ -53,21 +62,30 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	}
 	posted := r.m.Now()
 	r.m.Post(func() {
-		// A request's time runs from here, so what waited for a frozen loop would look new.
-		late := r.m.Now().Sub(posted) >= limits.WriteWait
+		now := r.m.Now()
 		for _, request := range requests {
-			id := request.Id
-			answer := func(response *pb.Response) {
-				response.Id = id
-				reply(response)
-			}
-			if late && request.Writes() {
-				answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %s stood still for longer than a write may wait; try again", r.m.Self().Name).Response())
+			if r.intake.enter() {
+				r.begin(actor, request, now.Sub(posted), reply)
 			} else {
-				r.Do(actor, request, answer)
+				r.intake.wait(quota.PayerFor(actor, request), func() { r.begin(actor, request, r.m.Now().Sub(posted), reply) })
 			}
 		}
 	})
+}
+
+// begin starts a client's request that has waited for the loop. Its time runs from here, so one that
+// had waited for a frozen loop would look new.
+func (r *Router) begin(actor string, request *pb.Request, waited time.Duration, reply func(*pb.Response)) {
+	id := request.Id
+	answer := func(response *pb.Response) {
+		response.Id = id
+		reply(response)
+	}
+	if request.Writes() && waited >= limits.WriteWait || request.Expired(waited) {
+		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
+	} else {
+		r.Do(actor, request, answer)
+	}
 }
 
 // Do answers one request.

@@ -112,7 +112,11 @@ func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply
 func (r *Router) start(j *job, patience time.Duration) {
 	j.began = r.m.Now()
 	j.deadline = j.began.Add(patience)
-	r.advance(j)
+	if j.source == client {
+		r.advance(j)
+	} else {
+		r.receive(j)
+	}
 	if !j.answered() {
 		r.deadlines.At(j.deadline, func() { r.expire(j) })
 	}

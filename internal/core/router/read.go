@@ -1,8 +1,6 @@
 package router
 
 import (
-	"slices"
-
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -36,48 +34,14 @@ func errNotHere(j *job) *pb.Response {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d has no leader or no copy that answers just now; try again", j.Group).Response()
 }
 
-// readsPerWorker is how many reads go off the loop together. Handing work over costs more than a read
-// from memory does, but reads from a disk should overlap.
-const readsPerWorker = 32
-
-// reading is one look at a local replica for a job.
-type reading struct {
-	job      *job
-	shard    *shard.Shard
-	request  *pb.Request
-	response *pb.Response
-	answer   shard.Answer
-}
-
-// readHere reads for a job off the loop, together with the others of this turn.
+// readHere reads for a job off the loop.
 func (r *Router) readHere(j *job, s *shard.Shard) {
 	if j.source == farRegion && !r.speaksFor(j.GetRequest().Tenant(), s) {
 		// A follower may only be behind, so the asker gives up on the leader's word alone.
 		r.finish(j, &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0})
 		return
 	}
-	if len(r.unread) == 0 {
-		r.m.Soon(r.readAll)
-	}
-	r.unread = append(r.unread, reading{job: j, shard: s, request: j.GetRequest()})
-}
-
-func (r *Router) readAll() {
-	for readings := range slices.Chunk(r.unread, readsPerWorker) {
-		r.m.Go(func() {
-			for i := range readings {
-				read := &readings[i]
-				read.response, read.answer = read.shard.Read(read.request)
-			}
-		}, func() {
-			for _, read := range readings {
-				if !read.job.answered() {
-					r.consider(read.job, read.shard, read.response, read.answer)
-				}
-			}
-		})
-	}
-	r.unread = nil
+	r.queueRead(j, s)
 }
 
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {

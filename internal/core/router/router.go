@@ -17,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -30,6 +31,8 @@ type Parts struct {
 	Directory *directory.Service
 	Lease     lease.Holder
 	Mirror    *mirror.Mirror
+	// PassedBytes is the memory for requests that other nodes pass on, and also for the answers that are being read for them.
+	PassedBytes int
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
 }
@@ -39,7 +42,7 @@ type Orders interface {
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }
 
-// Router runs on the loop, but for Submit.
+// Router runs on the loop, but for Submit and Read.
 type Router struct {
 	Parts
 	m      machine.Machine
@@ -58,9 +61,13 @@ type Router struct {
 	surveying surveying
 	farView   farView
 	remote    remoteReads
-	unread    []reading // to go off the loop together
 	advice    advice
 	library   packing.Library
+
+	// These keep one caller from taking the node.
+	intake       intake
+	reads        readQueue
+	passedMemory *quota.Memory // of the requests that other nodes have passed on
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -70,6 +77,8 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
 		early: map[uint32][]*parked{}, deadlines: machine.NewDeadlines(m),
 	}
+	passedBytes := max(parts.PassedBytes, leastPassedBytes)
+	r.intake, r.passedMemory, r.reads.idle = intake{m: m}, quota.NewMemory(passedBytes), passedBytes/workerBytes
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)

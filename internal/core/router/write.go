@@ -42,7 +42,7 @@ func (r *Router) write(j *job) {
 	}
 	request := j.GetRequest()
 	if request.GetClearLosses() != nil {
-		r.propose(j, s, func(bool) {}) // each region may clear a loss, whoever owns the tenants
+		r.propose(j, s, func(shard.Result) {}) // each region may clear a loss, whoever owns the tenants
 		return
 	}
 	tenant, _ := tenantOf(request)
@@ -158,10 +158,10 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 }
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.
-func (r *Router) propose(j *job, s *shard.Shard, ended func(committed bool)) {
+func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	j.out = true
 	s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), func(result shard.Result) {
-		ended(result.Response.GetCommit() != nil)
+		ended(result)
 		r.applied(j, s, result)
 	})
 }

@@ -99,9 +99,10 @@ func (c *change) command(data []byte) {
 	if d := command.Delivery; d != nil {
 		c.deliver(d.Term, d.Offset)
 	}
+	fetched := c.fetched
 	r := c.execute(&command)
 	if c.awaited {
-		r.Term = ownership.Term(c.account.Term)
+		r.Term, r.ReadBytes = ownership.Term(c.account.Term), c.fetched-fetched
 		c.results = append(c.results, result{command.Id, r})
 	}
 }

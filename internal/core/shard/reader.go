@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -82,9 +83,16 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	return r.err == nil
 }
 
+// sharedDocumentBytes is how much of a response's documents share one buffer. Each time that the buffer grows, the
+// documents so far keep the old one alive, so a page of 4 MiB would hold 20.
+const sharedDocumentBytes = 128 << 10
+
 // document unpacks one for the response.
 func (r *reading) document(packed []byte) []byte {
 	start := len(r.documents)
+	if start+packing.Size(packed) > sharedDocumentBytes {
+		return r.unpack(packed)
+	}
 	r.documents = r.appendUnpacked(r.documents, packed)
 	return r.documents[start:len(r.documents):len(r.documents)]
 }

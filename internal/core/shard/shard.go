@@ -77,6 +77,8 @@ type Result struct {
 	Elsewhere bool
 	// Tenants counts those that a move handed over.
 	Tenants uint64
+	// ReadBytes is how much the command had to read from the store, whether or not it then failed.
+	ReadBytes int
 }
 
 // New returns the state machine of a shard's group.
