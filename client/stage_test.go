@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,7 +45,7 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 			t.Fatal(err)
 		}
 		a := &actor{address: listener.Addr().String(), routes: routes, script: script}
-		server := api.New(api.Config{Backend: a, AdminToken: adminToken, Registry: prometheus.NewRegistry(), Log: slog.Default()})
+		server := api.New(api.Config{Backend: a, AdminToken: adminToken, MemoryBytes: 1 << 30, Registry: prometheus.NewRegistry(), Log: slog.Default()})
 		go server.ServeGRPCOn(freezable{listener, &a.frozen})
 		a.stop = sync.OnceFunc(func() {
 			now, cancel := context.WithCancel(context.Background())
@@ -76,6 +78,10 @@ func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response
 			reply(response)
 		}
 	}
+}
+
+func (a *actor) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	a.Submit(actor, slices.Collect(reads), reply)
 }
 
 func (a *actor) play(script func(*pb.Request) *pb.Response) {

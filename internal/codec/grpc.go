@@ -2,6 +2,7 @@ package codec
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -44,7 +45,7 @@ func (Proto) Marshal(v any) (mem.BufferSlice, error) {
 // Unmarshal decodes a message. A *Frame is overwritten in place where it has room.
 func (Proto) Unmarshal(data mem.BufferSlice, v any) error {
 	if frame, ok := v.(*Frame); ok {
-		*frame = (*frame)[:0]
+		*frame = slices.Grow((*frame)[:0], data.Len())
 		for _, piece := range data {
 			*frame = append(*frame, piece.ReadOnlyData()...)
 		}

@@ -79,12 +79,10 @@ const (
 
 // What clients may hold of a node.
 const (
-	ClientConnections = 8192 // on each of HTTP and gRPC
-	TokenlessCalls    = 16   // of gRPC reflection
+	ClientConnections = 16384 // of HTTP and gRPC together, if the memory budget allows so many
+	TokenlessCalls    = 16    // of gRPC reflection
 	HeaderBytes       = 16 << 10
-	StreamRequests    = 1 << 15   // on one stream, from their arrival until their answers are sent
-	StreamUnsentBytes = 64 << 20  // of answers that one stream's client has yet to take
-	NodeUnsentBytes   = 512 << 20 // of answers that all clients have yet to take
+	StreamRequests    = 1 << 15 // on one stream, from their arrival until their answers are sent
 )
 
 // How slow a client may be.

@@ -111,7 +111,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	}
 	return core.Start(p, core.Config{
 		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, Watermark: watermark,
-		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)),
+		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,
@@ -141,7 +141,7 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	}
 	server := api.New(api.Config{
 		Backend: running, Node: n.Name, Region: n.region, AdminToken: n.token,
-		TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
+		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
 	})
 	n.traffic.server.Store(server)
 	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers

@@ -4,7 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -12,41 +13,80 @@ import (
 
 // pass is what an admitted request holds until it is answered.
 type pass struct {
+	request  *pb.Request // until it is given to the backend
+	id       uint64      // as the caller chose it
 	tally    *tally
-	arrived  time.Time
+	held     quota.Holding
+	operator bool // it holds the memory that is kept for operators
 	writes   bool
 	both     bool // a commit that waits for both regions
 	hasToken bool // a get at or after a token
-	share    share
-	pending  *gate
-	weight   int
 }
 
+// In an overload most answers are refusals, so these are made once. Nothing may change them.
+var (
+	errNoMemory = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as much for this tenant and token as it can; read your answers, wait a second and send less")
+	errNoTime   = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
+	errGone     = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
+	errFrozen   = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
+)
+
+// now is read for every request, so it is Go's clock and not that of the leases, which costs a system call.
+func (s *Server) now() machine.Instant { return machine.Instant(time.Since(s.started)) }
+
 // authenticate returns the token in an Authorization header, and whose it is.
-func (s *Server) authenticate(authorization string) (token auth.Hash, caller *pb.Credential, refusal *pb.Error) {
+func (s *Server) authenticate(from *connection, authorization string) (token auth.Hash, caller *pb.Credential, refusal *pb.Error) {
 	if token, refusal = auth.Bearer(authorization); refusal == nil {
 		caller, refusal = s.keyring.Identify(token)
 	}
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)
+	} else {
+		from.usedBy(caller.Name)
 	}
 	return token, caller, refusal
 }
 
-// admit is the one way in. An admitted request must be given to submitted once the backend's Submit
-// has returned, and to answered once it has replied.
-func (s *Server) admit(caller *pb.Credential, request *pb.Request, now time.Time) (pass, *pb.Error) {
-	p := pass{tally: s.meter.tallyOf(request), arrived: now, writes: request.Writes(), share: s.gates.shareOf(request.Tenant())}
-	p.both, p.hasToken = request.GetCommit().GetBoth(), request.GetGet().GetAfter() != ""
+// payerOf charges all that a tenant's own token asks for to that tenant, whatever the request names.
+func payerOf(caller *pb.Credential, request *pb.Request) quota.Payer {
+	if caller.Tenant != "" {
+		return quota.PayerOf(caller.Name, caller.Tenant)
+	}
+	return quota.PayerFor(caller.Name, request)
+}
+
+// fromOperator reports whether a request is an admin's, and about the cluster rather than its data.
+func fromOperator(caller *pb.Credential, request *pb.Request) bool {
+	return caller.Role == auth.Admin && request.Tenant() == "" && request.GetReadLog() == nil && request.GetResolve() == nil
+}
+
+func (s *Server) memoryOf(p *pass) *quota.Memory {
+	if p.operator {
+		return s.operatorMemory
+	}
+	return s.memory
+}
+
+// admit is the one way in, for a request that had so many bytes on the wire. One that is admitted must join a batch.
+func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, now machine.Instant) (pass, *pb.Error) {
+	p := pass{
+		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
+		held:   quota.Holding{Payer: payerOf(caller, request), Bytes: quota.Weight(request, encoded)},
+		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
+	}
 	refusal := auth.Authorize(caller, request)
-	if refusal == nil {
-		refusal = validate.Request(request)
-	}
-	if refusal == nil && s.draining.Err() != nil {
+	switch memory := s.memoryOf(&p); {
+	case refusal != nil:
+	case s.draining.Err() != nil:
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")
-	}
-	if refusal == nil {
-		refusal = s.enter(&p, request)
+	case !p.operator && !s.time.mayDelegate(&p, now):
+		refusal = errNoTime
+	case !memory.Reserve(p.held): // before validation, which reads every byte of every document
+		refusal = errNoMemory
+	default:
+		if refusal = validate.Request(request); refusal != nil {
+			memory.Release(p.held)
+		}
 	}
 	if refusal != nil {
 		p.tally.count(refusal.Code)
@@ -54,77 +94,45 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, now time.Time
 	return p, refusal
 }
 
-func (s *Server) enter(p *pass, request *pb.Request) *pb.Error {
-	p.pending, p.weight = s.gates.pendingFor(request)
-	if p.pending.enter(p.share, p.weight, p.arrived) {
-		if p.pending == s.gates.control || s.gates.work.enter(p.share, 1, p.arrived) {
-			return nil
-		}
-		p.pending.leave(p.share, p.weight)
-	}
-	return errOverloaded()
-}
+// loneCopies of its answer are made for a call: one from the backend's memory, and one encoded, which grows as it is written.
+const loneCopies = 3
 
-func errOverloaded() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work than it can do; wait a second and send less")
-}
-
-func (s *Server) submitted(p *pass) {
-	if p.pending != s.gates.control {
-		s.gates.work.leave(p.share, 1)
-	}
-}
-
-// smallAnswer is sent whatever else is waiting to be.
-const smallAnswer = 4 << 10
-
-// answered returns the response to send, and counts its size as unsent until the caller takes it off.
-// The result of a read is shed if too much is unsent already: held is the client's own part of that.
-func (s *Server) answered(p *pass, response *pb.Response, held int) (_ *pb.Response, size int) {
-	p.pending.leave(p.share, p.weight)
-	size = response.SizeVT()
-	if size > smallAnswer && !p.writes && (held > limits.StreamUnsentBytes || s.unsent.Load() > limits.NodeUnsentBytes) {
-		response = pb.Errorf(pb.Code_CODE_OVERLOADED, "answers are waiting to be read; read faster or ask for less at once").Response()
-		size = response.SizeVT()
-	}
-	s.unsent.Add(int64(size))
-	p.tally.observe(response.GetError().GetCode(), journeyOf(p, response, s.config.Region), time.Since(p.arrived))
-	return response, size
-}
-
-// call serves one request on the caller's goroutine, and gives the response to deliver.
+// call serves one request that came by itself, and gives the response to deliver.
 func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
 	if request.Writes() && s.thaw.abandoned(ctx) {
-		deliver(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before the write began").Response())
+		deliver(errGone.Response())
 		return
 	}
 	if refusal := s.keyring.Recheck(caller); refusal != nil { // its body may have taken half a minute to arrive
 		deliver(refusal.Response())
 		return
 	}
-	p, refusal := s.admit(caller, request, time.Now())
+	p, refusal := s.admit(caller, request, request.SizeVT(), s.now())
 	if refusal != nil {
+		s.time.holdBack(ctx, p.held.Payer, loneRefusalTime+time.Duration(p.held.Bytes)*refusedByteTime, s.now())
 		deliver(refusal.Response())
 		return
 	}
-	replies := make(chan *pb.Response, 1)
-	s.config.Backend.Submit(caller.Name, []*pb.Request{request}, func(response *pb.Response) { replies <- response.CloneVT() })
-	s.submitted(&p)
-	finish := func(reply *pb.Response, deliver func(*pb.Response)) {
-		response, size := s.answered(&p, reply, 0)
-		defer s.unsent.Add(-int64(size))
-		deliver(response)
+	if deadline, has := ctx.Deadline(); has {
+		request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
+	replies := make(chan answer, 1)
+	b := s.newBatch(ctx, caller, []pass{p}, loneCopies, func(a answer) {
+		a.Response = a.CloneVT()
+		replies <- a
+	})
+	b.submit(true)
 	select {
-	case reply := <-replies:
+	case a := <-replies:
+		defer s.memory.Release(a.held)
 		// A read may have waited, and must not show what was written after its caller was revoked.
 		if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
-			reply = refusal.Response()
+			a.Response = refusal.Response()
 		}
-		finish(reply, deliver)
+		deliver(a.Response)
 	case <-ctx.Done():
-		// The backend still works on it, so it keeps its place.
-		go func() { finish(<-replies, func(*pb.Response) {}) }()
+		// The backend may still work on it, so it keeps its memory.
+		go func() { s.memory.Release((<-replies).held) }()
 		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
 		deliver(refusal.Response())

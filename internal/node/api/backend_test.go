@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"net"
 	"sync"
@@ -18,6 +19,7 @@ import (
 )
 
 const (
+	memoryBytes = 64 << 20
 	adminToken  = "admin"
 	tenantToken = "acme's"
 )
@@ -49,6 +51,12 @@ func (s *script) Submit(_ string, requests []*pb.Request, reply func(*pb.Respons
 	}
 }
 
+func (s *script) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	for request := range reads {
+		s.Submit(actor, []*pb.Request{request}, reply)
+	}
+}
+
 func answering(answer func(*pb.Request) *pb.Response) *script {
 	return &script{serve: func(request *pb.Request, reply func(*pb.Response)) { reply(answer(request)) }}
 }
@@ -63,7 +71,7 @@ func get(id uint64, tenant string) *pb.Request {
 
 // start returns a server, and a function that shuts it down gracefully.
 func start(t testing.TB, backend Backend) (*Server, func()) {
-	s := New(Config{Backend: backend, AdminToken: adminToken, Registry: prometheus.NewRegistry(), Log: slog.Default()})
+	s := New(Config{Backend: backend, AdminToken: adminToken, MemoryBytes: memoryBytes, Registry: prometheus.NewRegistry(), Log: slog.Default()})
 	ctx, cancel := context.WithCancel(context.Background())
 	shutdown := sync.OnceFunc(func() { s.Shutdown(ctx) })
 	t.Cleanup(func() {

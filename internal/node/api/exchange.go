@@ -4,22 +4,25 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// exchange is one Exchange stream. One goroutine receives and admits, the server's workers submit,
+// exchange is one Exchange stream. One goroutine receives and admits, the server's workers read,
 // and one goroutine sends; the backend's replies only join a queue.
 type exchange struct {
 	server *Server
 	stream grpc.ServerStream
+	from   *grpcConnection
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	spell  *spell // in which it began
@@ -28,16 +31,18 @@ type exchange struct {
 	flush chan struct{} // send it without waiting for the gap
 	room  chan struct{} // some answers have left
 
-	mu      sync.Mutex
-	queue   []parcel
-	queued  int  // answers in the queue
-	unsent  int  // bytes in the queue or being sent
-	open    int  // requests whose answers have not been sent
-	working int  // batches with the workers
-	pinged  bool // a ping is with the workers
-	ponged  bool // a ping awaits its answer
-	closing bool // end once nothing is open
-	ended   bool
+	mu sync.Mutex
+	// Bulky answers have a queue of their own, and the two take turns. So a tenant's small answer waits for
+	// one page of another's at most.
+	small, bulky []*parcel
+	bulkyNext    bool
+	queued       int  // answers in the queues
+	open         int  // requests whose answers have not been sent
+	working      int  // batches with the workers
+	pinged       bool // a ping is with the workers
+	ponged       bool // a ping awaits its answer
+	closing      bool // end once nothing is open
+	ended        bool
 }
 
 func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
@@ -46,11 +51,11 @@ func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
 	}
 	s.meter.streams.Inc()
 	defer s.meter.streams.Dec()
-	e := &exchange{server: s, stream: stream, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	e := &exchange{server: s, stream: stream, from: connectionOf(stream.Context()), wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	e.ctx, e.end = context.WithCancelCause(stream.Context())
 	e.spell = s.thaw.spell.Load()
 	defer context.AfterFunc(s.draining, e.close)()
-	defer context.AfterFunc(e.spell, func() { e.end(statusOf(errFrozen())) })()
+	defer context.AfterFunc(e.spell, func() { e.end(statusOf(errFrozen)) })()
 	// Only this function's return unblocks a call on the stream, so it makes none itself.
 	go e.receive()
 	go e.send()
@@ -59,7 +64,10 @@ func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.ended = true
-	s.unsent.Add(-int64(e.unsent))
+	for _, p := range slices.Concat(e.small, e.bulky) {
+		p.handOver(s.memory).Free()
+	}
+	e.small, e.bulky = nil, nil
 	if err := context.Cause(e.ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -74,11 +82,14 @@ func (e *exchange) close() {
 	signal(e.wake)
 }
 
+// keptFrameBytes is the largest batch whose memory is kept for the next.
+const keptFrameBytes = 16 << 10
+
 func (e *exchange) receive() {
 	var frame codec.Frame
 	var encoded [][]byte
 	for e.awaitRoom() {
-		if cap(frame) > socketBufferBytes {
+		if cap(frame) > keptFrameBytes || cap(encoded) > keptFrameBytes/32 {
 			frame, encoded = nil, nil
 		}
 		if err := e.stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
@@ -92,13 +103,20 @@ func (e *exchange) receive() {
 		if refusal == nil {
 			encoded, refusal = validate.Batch(encoded[:0], frame)
 		}
+		var wasted time.Duration
 		switch {
 		case refusal != nil:
 			e.end(statusOf(refusal))
 		case len(encoded) == 0:
 			e.ping()
 		default:
-			e.admit(caller, encoded)
+			wasted = e.admit(caller, encoded)
+		}
+		e.from.consumed(len(frame))
+		// An application's stream is never held back, since that would stop all its tenants for one's flood.
+		if wasted > 0 && caller.Tenant != "" {
+			frame, encoded = nil, nil
+			e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), wasted, e.server.now())
 		}
 	}
 }
@@ -107,7 +125,7 @@ func (e *exchange) receive() {
 func (e *exchange) awaitRoom() bool {
 	for {
 		e.mu.Lock()
-		full := e.open >= limits.StreamRequests || e.unsent >= limits.StreamUnsentBytes
+		full := e.open >= limits.StreamRequests
 		e.mu.Unlock()
 		if !full {
 			return e.ctx.Err() == nil
@@ -120,6 +138,9 @@ func (e *exchange) awaitRoom() bool {
 	}
 }
 
+// pings take turns like a credential, so that a node with a long queue of reads does not seem dead.
+var pings = quota.PayerOf("", "pings")
+
 // ping is answered by a worker, so that a node whose workers are stuck on its disk falls silent.
 func (e *exchange) ping() {
 	e.mu.Lock()
@@ -129,75 +150,45 @@ func (e *exchange) ping() {
 	if already {
 		return
 	}
-	e.server.batches <- func() {
+	e.server.ordinary.add(pings, task{then: func() {
 		e.mu.Lock()
 		e.pinged, e.ponged = false, true
 		e.mu.Unlock()
 		signal(e.flush)
 		signal(e.wake)
-	}
+	}}, false)
 }
 
-// admit hands a batch's admitted requests to a worker. A client may use any ids, even the same one
-// twice, so the backend sees each request's index instead.
-func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) {
+// admit starts a batch's requests, and returns the time that went on those which it refused.
+func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.Duration) {
 	e.mu.Lock()
 	e.open += len(encoded)
 	e.working++
 	e.mu.Unlock()
-	type admitted struct {
-		pass
-		id uint64
-	}
-	now := time.Now()
-	requests, passes := make([]*pb.Request, 0, len(encoded)), make([]admitted, 0, len(encoded))
+	passes, now := make([]pass, 0, len(encoded)), e.server.now()
 	for _, bytes := range encoded {
 		var p pass
 		request, refusal := validate.Decode(bytes)
 		if refusal != nil {
 			e.server.meter.unknown.count(refusal.Code)
 		} else {
-			p, refusal = e.server.admit(caller, request, now)
+			p, refusal = e.server.admit(caller, request, len(bytes), now)
 		}
 		if refusal != nil {
 			e.refuse(request.Id, refusal)
-			continue
+			wasted += batchedRefusalTime + time.Duration(quota.Weight(request, len(bytes)))*refusedByteTime
+		} else {
+			passes = append(passes, p)
 		}
-		passes = append(passes, admitted{p, request.Id})
-		request.Id = uint64(len(requests))
-		requests = append(requests, request)
 	}
-	if len(requests) == 0 {
+	if len(passes) == 0 {
 		e.worked()
-		return
+		return wasted
 	}
-	e.server.batches <- func() {
-		e.submit(caller, requests, func(response *pb.Response) {
-			p := &passes[response.Id]
-			e.reply(p.id, &p.pass, response)
-		})
-		for i := range passes {
-			e.server.submitted(&passes[i].pass)
-		}
-		e.worked()
-	}
-}
-
-// submit starts requests, unless they may have waited through a freeze.
-func (e *exchange) submit(caller *pb.Credential, requests []*pb.Request, reply func(*pb.Response)) {
-	if !e.server.thaw.over(e.spell) {
-		e.server.config.Backend.Submit(caller.Name, requests, reply)
-		return
-	}
-	for _, request := range requests {
-		refusal := errFrozen().Response()
-		refusal.Id = request.Id
-		reply(refusal)
-	}
-}
-
-func errFrozen() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
+	b := e.server.newBatch(e.ctx, caller, passes, 1, e.enqueue)
+	b.spell, b.served = e.spell, e.worked
+	b.submit(false)
+	return wasted
 }
 
 func signal(c chan struct{}) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -18,34 +20,27 @@ const (
 	messageBytes = 1 << 20
 )
 
-func (e *exchange) reply(id uint64, p *pass, response *pb.Response) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	response, size := e.server.answered(p, response, e.unsent)
-	e.enqueue(id, response, size)
-}
-
 func (e *exchange) refuse(id uint64, refusal *pb.Error) {
 	response := refusal.Response()
-	size := response.SizeVT()
-	e.server.unsent.Add(int64(size))
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.enqueue(id, response, size)
+	response.Id = id
+	e.enqueue(answer{Response: response, size: response.SizeVT()})
 }
 
-// enqueue is called with the lock held.
-func (e *exchange) enqueue(id uint64, response *pb.Response, size int) {
+func (e *exchange) enqueue(a answer) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	if e.ended {
-		e.server.unsent.Add(-int64(size))
+		e.server.memory.Release(a.held)
 		return
 	}
-	response.Id = id
-	e.unsent += size
-	if len(e.queue) == 0 || e.queue[len(e.queue)-1].size >= messageBytes {
-		e.queue = append(e.queue, newParcel())
+	queue := &e.small
+	if a.size >= bulkyAnswer {
+		queue = &e.bulky
 	}
-	e.queue[len(e.queue)-1].add(response, size)
+	if len(*queue) == 0 || a.size >= messageBytes || len((*queue)[len(*queue)-1].encoded) >= messageBytes {
+		*queue = append(*queue, newParcel(e.from.raw))
+	}
+	(*queue)[len(*queue)-1].add(a)
 	e.queued++
 	if e.queued == 1 {
 		signal(e.wake)
@@ -57,7 +52,7 @@ func (e *exchange) worked() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.working--
-	if len(e.queue) > 0 {
+	if e.queued > 0 {
 		signal(e.flush)
 	}
 }
@@ -99,7 +94,7 @@ func (e *exchange) patience(last time.Time) time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch {
-	case e.ponged || e.open == e.queued || e.unsent >= messageBytes:
+	case e.ponged || e.open == e.queued || len(e.small) > 1 || len(e.bulky) > 0:
 		return 0
 	case e.working > 0:
 		return sendGap
@@ -109,47 +104,53 @@ func (e *exchange) patience(last time.Time) time.Duration {
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	p, due := e.take()
-	if due {
+	buffer, answers := e.take()
+	if buffer != nil {
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal := e.server.caller(e.ctx); refusal != nil {
+			buffer.Free()
 			return statusOf(refusal)
 		}
-		if err := e.stream.SendMsg(p.buffer()); err != nil {
+		if err := e.stream.SendMsg(buffer); err != nil {
 			return err
 		}
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.ended {
-		return io.EOF
-	}
-	e.open -= p.answers
-	e.unsent -= p.size
-	e.server.unsent.Add(-int64(p.size))
+	e.open -= answers
 	signal(e.room)
-	if e.closing && e.open == 0 {
+	if e.ended || e.closing && e.open == 0 {
 		return io.EOF
 	}
 	return nil
 }
 
-func (e *exchange) take() (p parcel, due bool) {
+// take returns the next message, which is empty for the answer to a ping, and nil if none is due.
+func (e *exchange) take() (_ mem.Buffer, answers int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	select {
 	case <-e.flush:
 	default:
 	}
-	due, e.ponged = e.ponged, false
-	if len(e.queue) == 0 {
-		return parcel{encoded: new([]byte)}, due
+	ponged, queue := e.ponged, &e.small
+	if len(e.small) == 0 || e.bulkyNext && len(e.bulky) > 0 {
+		queue = &e.bulky
 	}
-	p = e.queue[0]
-	e.queue, e.queued = slices.Delete(e.queue, 0, 1), e.queued-p.answers
+	e.ponged, e.bulkyNext = false, queue == &e.small
+	switch {
+	case len(*queue) > 0:
+	case ponged:
+		return mem.SliceBuffer{}, 0
+	default:
+		return nil, 0
+	}
+	p := (*queue)[0]
+	*queue, e.queued = slices.Delete(*queue, 0, 1), e.queued-p.answers
 	if e.queued > 0 {
 		signal(e.flush)
 		signal(e.wake)
 	}
-	return p, true
+	answers = p.answers
+	return p.handOver(e.server.memory), answers
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
@@ -30,7 +31,7 @@ const (
 
 func (s *Server) newGRPC() *grpc.Server {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.screen),
+		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.screen), grpc.StreamInterceptor(countStream),
 		grpc.MaxRecvMsgSize(limits.BatchBytes), grpc.MaxHeaderListSize(limits.HeaderBytes),
 		grpc.MaxConcurrentStreams(streamsPerConnection), grpc.ConnectionTimeout(limits.HeaderTime),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -38,12 +39,13 @@ func (s *Server) newGRPC() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: limits.IdleTime, Time: limits.IdleTime, Timeout: limits.TransferTime}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: limits.HeaderTime / 2, PermitWithoutStream: true}),
 	}
+	security := insecure.NewCredentials()
 	if s.config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.config.TLS)))
+		security = credentials.NewTLS(s.config.TLS)
 	}
-	server := grpc.NewServer(options...)
+	server := grpc.NewServer(append(options, grpc.Creds(countingCredentials{security}))...)
 	server.RegisterService(s.service(), nil)
-	reflection.Register(server)
+	reflection.Register(guardedRegistrar{server})
 	return server
 }
 
@@ -81,26 +83,11 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
 		return s.tolerate(ctx)
 	}
-	token, _, refusal := s.authenticate(strings.Join(call.Header.Get("authorization"), ","))
+	token, _, refusal := s.authenticate(connectionOf(ctx).raw, strings.Join(call.Header.Get("authorization"), ","))
 	if refusal != nil {
 		return nil, statusOf(refusal)
 	}
 	return context.WithValue(ctx, tokenKey{}, token), nil
-}
-
-// tolerate lets in a call that needs no token: reflection, like the OpenAPI document, is public.
-// Each could hold a whole message's worth of memory, so they are few and short.
-func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
-	if s.tokenless.Add(1) > limits.TokenlessCalls {
-		s.tokenless.Add(-1)
-		return nil, statusOf(errOverloaded())
-	}
-	ctx, cancel := context.WithTimeout(ctx, limits.TransferTime)
-	context.AfterFunc(ctx, func() {
-		cancel()
-		s.tokenless.Add(-1)
-	})
-	return ctx, nil
 }
 
 // caller returns the credential of a call that passed the screen, as it is now.
@@ -110,32 +97,44 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
+		from := connectionOf(ctx)
+		defer from.beginCall()()
 		var body codec.Frame
 		if err := receive(&body); err != nil {
 			return nil, err
+		}
+		request, refusal := validate.Decode(protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
+		from.consumed(len(body))
+		if refusal != nil {
+			s.meter.unknown.count(refusal.Code)
+			return nil, statusOf(refusal)
 		}
 		caller, refusal := s.caller(ctx)
 		if refusal != nil {
 			return nil, statusOf(refusal)
 		}
-		request, refusal := validate.Decode(protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
-		if refusal != nil {
-			s.meter.unknown.count(refusal.Code)
-			return nil, statusOf(refusal)
-		}
-		s.call(ctx, caller, request, func(response *pb.Response) {
-			if response.AnsweredBy.Valid() {
-				_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-answered-by", response.AnsweredBy.Name())) // As below.
-			}
-			if response.Unconfirmed {
-				_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-unconfirmed", "true")) // Fails only if the caller has left.
-			}
-			if refusal := response.GetError(); refusal != nil {
-				err = statusOf(refusal)
-			} else {
-				answer = response.Message()
-			}
-		})
+		s.call(ctx, caller, request, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
 		return answer, err
 	}
+}
+
+func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, error) {
+	if response.AnsweredBy.Valid() {
+		_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-answered-by", response.AnsweredBy.Name())) // As below.
+	}
+	if response.Unconfirmed {
+		_ = grpc.SetHeader(ctx, metadata.Pairs("homeport-unconfirmed", "true")) // Fails only if the caller has left.
+	}
+	if refusal := response.GetError(); refusal != nil {
+		return nil, statusOf(refusal)
+	}
+	to, body := connectionOf(ctx).raw, response.Message().(message)
+	size := body.SizeVT()
+	if size >= bulkyAnswer && to.crowded() {
+		return nil, statusOf(errNoMemory)
+	}
+	p := newParcel(to)
+	p.encode(body, size)
+	p.charge(grpcCallBytes) // gRPC keeps the call for as long as it keeps its answer
+	return p.handOver(s.memory), nil
 }

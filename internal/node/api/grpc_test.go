@@ -152,13 +152,13 @@ func TestClientThatDoesNotReadHoldsBoundedMemoryAndNeverTheBackend(t *testing.T)
 	for range requests {
 		(<-held)(record(document))
 	}
-	if unsent := s.unsent.Load(); unsent > limits.StreamUnsentBytes+2*limits.RecordBytes {
+	if unsent := s.memory.Held(); unsent > memoryBytes/2+2*limits.RecordBytes {
 		t.Errorf("%d bytes are unsent", unsent)
 	}
 	for answers := 0; answers < len(requests); {
 		answers += len(must(stream.Recv()).Responses)
 	}
-	for s.unsent.Load() != 0 || s.gates.reads.inside() != 0 || s.gates.work.inside() != 0 {
+	for s.memory.Held() != 0 {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -8,15 +9,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/rest"
+	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func (s *Server) newHTTP() *http.Server {
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
-	return &http.Server{
+	server := &http.Server{
 		Handler:           rest.Handler(overHTTP{s}, metrics, console.Handler(s.config.RemoteURLs)),
 		MaxHeaderBytes:    limits.HeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTime,
@@ -25,30 +28,37 @@ func (s *Server) newHTTP() *http.Server {
 		IdleTimeout:       limits.IdleTime,
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelWarn),
 	}
+	countHeaders(server)
+	return server
 }
 
 // overHTTP is the server as a [rest.Node].
 type overHTTP struct{ *Server }
 
-func (s overHTTP) Identify(authorization string) (*pb.Credential, *pb.Error) {
-	_, caller, refusal := s.authenticate(authorization)
+func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
+	_, caller, refusal := s.authenticate(httpConnectionOf(r.Context()).connection, r.Header.Get("Authorization"))
 	return caller, refusal
 }
 
-func (s overHTTP) Upload(tenant string, bytes int) (done func(), _ *pb.Error) {
-	who, weight := s.gates.shareOf(tenant), bytes/unitBytes
-	if !s.gates.uploads.enter(who, weight, time.Now()) {
-		return nil, errOverloaded()
+func (s overHTTP) Reserve(caller *pb.Credential, tenant string, bytes int) (release func(), _ *pb.Error) {
+	memory, held := s.memory, quota.Holding{Payer: quota.PayerOf(caller.Name, cmp.Or(caller.Tenant, tenant)), Bytes: bytes}
+	if caller.Role == auth.Admin && tenant == "" {
+		memory = s.operatorMemory
 	}
-	return func() { s.gates.uploads.leave(who, weight) }, nil
+	if !memory.Reserve(held) {
+		return nil, errNoMemory
+	}
+	return func() { memory.Release(held) }, nil
 }
 
 func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
 	s.call(ctx, caller, request, deliver)
 }
 
-func (s overHTTP) CountRefusal(request *pb.Request, refusal *pb.Error) {
+func (s overHTTP) Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error) {
 	s.meter.tallyOf(request).count(refusal.Code)
+	read := min(max(r.ContentLength, 0), limits.RequestBytes)
+	s.time.holdBack(r.Context(), payerOf(caller, request), loneRefusalTime+time.Duration(quota.Weight(request, int(read)))*refusedByteTime, s.now())
 }
 
 func (s overHTTP) Ready() bool {

@@ -18,7 +18,8 @@ const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
 func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+adminToken)
-	s.http.Handler.ServeHTTP(w, r)
+	from := &httpConnection{connection: &connection{table: &s.connections, closed: true}}
+	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
 	return w
 }
 
@@ -31,7 +32,7 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 		body, header string
 	}{
 		{pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "x"), 503, `"outcome":"unknown"`, "Content-Type"},
-		{errOverloaded(), 429, `"outcome":"not_applied"`, "Retry-After"},
+		{errNoTime, 429, `"outcome":"not_applied"`, "Retry-After"},
 		{pb.Errorf(pb.Code_CODE_DISK_FULL, "x"), 507, `"code":"disk_full"`, "Content-Type"},
 		{pb.Errorf(pb.Code_CODE_LOST, "x"), 410, `"code":"lost"`, "Homeport-Unconfirmed"},
 	} {

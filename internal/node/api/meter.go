@@ -62,7 +62,7 @@ func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
 // latencyBounds run from 100 µs to 26 s, each √2 times the last.
 var latencyBounds = prometheus.ExponentialBucketsRange(100e-6, 100e-6*(1<<18), 37)
 
-func newMeter(registry *prometheus.Registry, gates *gates) *meter {
+func newMeter(registry *prometheus.Registry) *meter {
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "homeport_request_duration_seconds", Buckets: latencyBounds,
 		Help: "From an admitted request's arrival to its answer. The path is near, far (a write or get that may wait for the other region) or refused.",
@@ -87,13 +87,26 @@ func newMeter(registry *prometheus.Registry, gates *gates) *meter {
 	m.writes.tally = m.tallies[reflect.TypeFor[*pb.Request_Commit]()]
 	m.reads.tally = m.tallies[reflect.TypeFor[*pb.Request_Get]()]
 	registry.MustRegister(m, latency, m.streams)
-	for _, g := range gates.all() {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "homeport_requests_in_flight", Help: "Weight of the requests inside a gate of admission control.",
-			ConstLabels: prometheus.Labels{"gate": g.name},
-		}, g.inside))
-	}
 	return m
+}
+
+// registerQuotas shows how much of the node its callers hold.
+func (s *Server) registerQuotas(registry *prometheus.Registry) {
+	gauges := func(name, help, label string, values map[string]func() int) {
+		for which, value := range values {
+			options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: which}}
+			registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(value()) }))
+		}
+	}
+	gauges("homeport_callers_memory_bytes", "Memory that callers are charged for.", "pool", map[string]func() int{
+		"requests": s.memory.Held, "operators": s.operatorMemory.Held, "connections": func() int { return int(s.connections.held.Load()) },
+	})
+	gauges("homeport_reads_waiting", "Gets and lists that wait for a worker.", "lane", map[string]func() int{
+		"ordinary": s.ordinary.length, "heavy": s.heavy.length,
+	})
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "homeport_connections_evicted_total", Help: "Callers' connections that were closed for the memory that they held."},
+		func() float64 { return float64(s.connections.evicted.Load()) }))
 }
 
 func (m *meter) tallyOf(request *pb.Request) *tally {

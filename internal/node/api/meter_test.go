@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -37,13 +35,16 @@ func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
 		"far token":            {get("token"), got(west), false},
 		"far tenant, no token": {get(""), got(west), true},
 	} {
-		s := &Server{config: Config{Region: pb.East}, gates: newGates(), draining: t.Context()}
-		s.meter = newMeter(prometheus.NewRegistry(), &s.gates)
-		p, refusal := s.admit(&pb.Credential{Role: auth.Admin}, c.request, time.Now().Add(-time.Second))
+		s, _ := start(t, &script{})
+		s.config.Region = pb.East
+		admin := &pb.Credential{Role: auth.Admin}
+		p, refusal := s.admit(admin, c.request, 0, s.now())
 		if refusal != nil {
 			t.Fatal(name, refusal)
 		}
-		s.answered(&p, c.response, 0)
+		b := s.newBatch(t.Context(), admin, []pass{p}, 1, func(answer) {})
+		b.arrived = b.arrived.Add(-time.Second)
+		b.answer(c.response)
 		traffic := s.meter.traffic()
 		if p99 := max(traffic.WriteP99Ms, traffic.ReadP99Ms); (p99 > 500) != c.counted {
 			t.Errorf("%s that took a second: p99 is %v ms", name, p99)

@@ -2,14 +2,16 @@
 //
 // Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
 // unary methods, and exchange.go the stream of batches that the Go client uses. From there all take one
-// path, in admit.go: they are authorized, validated, let through the gates, and given to the backend.
+// path, in admit.go: they are authorized, charged for, validated, and given to the backend (batch.go).
+// Reads wait for a worker on the way (lane.go). What gRPC and net/http hold is counted in connection.go.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
 //   - Every request, however it came, passes through Server.admit before the backend sees it: it is
 //     authorized, valid and within the node's means. One that is refused there was never applied.
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
-//   - The backend's replies never block, and what a client can make a node hold is bounded.
+//   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
+//     to a payer or to a connection.
 //   - No token is logged, or kept other than as a hash.
 package api
 
@@ -17,18 +19,19 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 
-	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -43,6 +46,8 @@ type Backend interface {
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
 	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))
+	// Read is Submit for gets and lists. It takes each only when it has done with the last.
+	Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response))
 }
 
 // Config is what a server needs.
@@ -56,6 +61,8 @@ type Config struct {
 	RemoteURLs func() []string
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
+	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much again.
+	MemoryBytes int
 	// TLS secures both protocols. Nil means plain text.
 	TLS *tls.Config
 	// Registry gets the server's own metrics, and is served at /metrics.
@@ -67,57 +74,54 @@ type Config struct {
 type Server struct {
 	config    Config
 	keyring   *auth.Keyring
-	gates     gates
 	meter     *meter
 	thaw      thaw
-	unsent    atomic.Int64 // bytes of answers that clients have yet to take
+	started   time.Time
 	tokenless atomic.Int64 // open gRPC calls that needed no token
 
-	http    *http.Server
-	grpc    *grpc.Server
-	batches chan func() // for the workers
-	workers sync.WaitGroup
+	// Operators have memory of their own, so that no flood of data stops them.
+	memory, operatorMemory *quota.Memory
+	connections            connections
+	time                   accounts
+	ordinary, heavy        *lane
+	workers                sync.WaitGroup
+
+	http *http.Server
+	grpc *grpc.Server
 
 	draining context.Context // ends when Shutdown starts
 	drain    context.CancelFunc
-	stopped  chan struct{}
 }
+
+const (
+	// operatorBytes has room for a move of the most tenants, twice over.
+	operatorBytes = 32 << 20
+	// workerBytes is what a worker holds while it makes the largest page, and the garbage that it leaves.
+	workerBytes = 16 << 20
+)
 
 // New returns a server that listens nowhere yet.
 func New(config Config) *Server {
 	s := &Server{
-		config:  config,
-		keyring: auth.NewKeyring(config.Backend, config.AdminToken),
-		gates:   newGates(),
-		batches: make(chan func(), mostBatches),
-		stopped: make(chan struct{}),
+		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
+		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
+		connections: connections{limit: int64(config.MemoryBytes), all: map[*connection]struct{}{}},
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.thaw.start(s.draining)
-	s.meter = newMeter(config.Registry, &s.gates)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue
 	// forms in front of them, and not in Go's scheduler in front of the core's loop.
-	for range 4 * runtime.GOMAXPROCS(0) {
-		s.workers.Go(s.work)
-	}
+	workers := max(2, min(4*runtime.GOMAXPROCS(0), config.MemoryBytes/workerBytes))
+	s.heavy = s.newLane(max(1, min(runtime.GOMAXPROCS(0)/2, workers/4)), nil)
+	s.ordinary = s.newLane(workers, s.heavy)
+	s.registerQuotas(config.Registry)
 	return s
-}
-
-func (s *Server) work() {
-	for {
-		select {
-		case serve := <-s.batches:
-			serve()
-		case <-s.stopped:
-			return
-		}
-	}
 }
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {
-	listener = netutil.LimitListener(listener, limits.ClientConnections)
+	listener = httpListener{s.connections.listen(listener, httpConnectionBytes)}
 	if s.config.TLS != nil {
 		listener = tls.NewListener(listener, s.config.TLS)
 	}
@@ -129,7 +133,7 @@ func (s *Server) ServeHTTPOn(listener net.Listener) error {
 
 // ServeGRPCOn serves gRPC on a plain TCP listener until Shutdown.
 func (s *Server) ServeGRPCOn(listener net.Listener) error {
-	if err := s.grpc.Serve(netutil.LimitListener(listener, limits.ClientConnections)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpc.Serve(s.connections.listen(listener, grpcConnectionBytes)); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -138,7 +142,8 @@ func (s *Server) ServeGRPCOn(listener net.Listener) error {
 // Shutdown refuses new requests and lets those under way finish, until the context ends. Call it once.
 func (s *Server) Shutdown(ctx context.Context) {
 	defer s.workers.Wait() // They may be reading a store that is about to close.
-	defer close(s.stopped)
+	defer s.heavy.stop()
+	defer s.ordinary.stop()
 	s.drain()
 	defer context.AfterFunc(ctx, s.grpc.Stop)()
 	drained := make(chan struct{})

@@ -58,6 +58,10 @@ func Store(budget Bytes) Bytes { return divisible(budget) / 4 }
 // where one such record has twenty neighbours that nobody wants.
 func Cache(budget Bytes) Bytes { return divisible(budget) / 3 }
 
+// Callers is the most that each of three things may hold: callers' connections, their requests and answers, and
+// the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
+func Callers(budget Bytes) Bytes { return budget / 8 }
+
 // divisible is what Store and Cache take their shares of. From 512 MiB up that is the whole budget,
 // since what they leave of it is enough.
 func divisible(budget Bytes) Bytes { return min(budget, (budget-programBytes-workingBytes)*4/3) }

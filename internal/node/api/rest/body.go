@@ -2,7 +2,6 @@ package rest
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,8 +12,12 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// smallBody is read without asking for room.
-const smallBody = 64 << 10
+const (
+	// smallBody is the most that a request without documents or a list of tenants may have.
+	smallBody = 64 << 10
+	// firstRoom for a body is part of what every connection holds.
+	firstRoom = 8 << 10
+)
 
 // body reads the request's body, whatever its Content-Type: curl's default is that of a form.
 func (in *input) body(most int) []byte {
@@ -33,22 +36,48 @@ func (in *input) body(most int) []byte {
 	if in.refusal != nil {
 		return nil
 	}
-	if size > smallBody {
-		done, refusal := in.node.Upload(cmp.Or(in.caller.Tenant, r.PathValue("tenant")), size)
-		if refusal != nil {
-			in.refuse(refusal)
-			return nil
-		}
-		defer done()
-	}
-	body := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(r.Body, int64(most)+1)); err != nil {
-		in.refuse(validate.Invalid("the body did not arrive whole within %v", limits.TransferTime))
-	} else if body.Len() > most {
+	body := in.read(size)
+	if len(body) > most {
 		tooLong()
 		in.discard()
 	}
-	return body.Bytes()
+	return body
+}
+
+// read returns the body, up to one byte beyond size. It makes room as the bytes arrive, so that a caller
+// who announces a large body and never sends it holds nothing.
+func (in *input) read(size int) []byte {
+	body := make([]byte, 0, min(size+1, firstRoom))
+	for len(body) <= size {
+		if len(body) == cap(body) {
+			room := min(size+1, 4*cap(body))
+			// Decoding makes a second copy.
+			release, refusal := in.node.Reserve(in.caller, in.http.PathValue("tenant"), 2*(room-cap(body)))
+			if refusal != nil {
+				in.refuse(refusal)
+				in.release()
+				in.discard()
+				return nil
+			}
+			body, in.reserved = append(make([]byte, 0, room), body...), append(in.reserved, release)
+		}
+		n, err := in.http.Body.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			in.refuse(validate.Invalid("the body did not arrive whole within %v", limits.TransferTime))
+			return nil
+		}
+	}
+	return body
+}
+
+// release gives back the memory of the body. A request that is admitted is charged for it anew.
+func (in *input) release() {
+	for _, release := range in.reserved {
+		release()
+	}
+	in.reserved = nil
 }
 
 // discard reads past a body that is somewhat too long. Many clients look for an answer only after

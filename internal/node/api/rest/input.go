@@ -16,12 +16,13 @@ import (
 // input reads the parts of an HTTP request. It keeps the first thing that is wrong with them, so
 // that a route reads as a plain translation.
 type input struct {
-	node    Node
-	http    *http.Request
-	caller  *pb.Credential
-	query   url.Values
-	refusal *pb.Error
-	secret  string // of the credential that the request makes
+	node     Node
+	http     *http.Request
+	caller   *pb.Credential
+	query    url.Values
+	refusal  *pb.Error
+	reserved []func() // each releases some of the memory that the body was read into
+	secret   string   // of the credential that the request makes
 }
 
 func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }

@@ -25,14 +25,14 @@ const jsonType = "application/json"
 
 // Node is the server behind the routes. It is safe from any goroutine.
 type Node interface {
-	// Identify returns the credential in an Authorization header.
-	Identify(authorization string) (*pb.Credential, *pb.Error)
-	// Upload makes room for a large body of a tenant's, until done is called.
-	Upload(tenant string, bytes int) (done func(), _ *pb.Error)
+	// Identify returns the credential in a request's Authorization header.
+	Identify(*http.Request) (*pb.Credential, *pb.Error)
+	// Reserve charges a caller for memory, on behalf of a tenant if it names one, until release is called.
+	Reserve(caller *pb.Credential, tenant string, bytes int) (release func(), _ *pb.Error)
 	// Call serves a request, and calls deliver once before it returns.
 	Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
-	// CountRefusal is told of a request that was too malformed to be given to Call.
-	CountRefusal(request *pb.Request, refusal *pb.Error)
+	// Refused is told of a request that cannot be given to Call. It keeps a caller waiting who sends many such.
+	Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error)
 	// Ready is what /readyz says.
 	Ready() bool
 }
@@ -138,7 +138,7 @@ func (s server) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
 
 // authenticate returns the caller's credential, or answers and returns nil.
 func (s server) authenticate(w http.ResponseWriter, r *http.Request) *pb.Credential {
-	caller, refusal := s.node.Identify(r.Header.Get("Authorization"))
+	caller, refusal := s.node.Identify(r)
 	if refusal != nil {
 		refuse(w, r, refusal)
 	}
@@ -154,8 +154,9 @@ func (s server) serve(route *route) http.HandlerFunc {
 		}
 		in := &input{node: s.node, http: r, caller: caller}
 		request := route.request(in)
+		in.release()
 		if in.refusal != nil {
-			s.node.CountRefusal(request, in.refusal)
+			s.node.Refused(r, caller, request, in.refusal)
 			refuse(w, r, in.refusal)
 			return
 		}

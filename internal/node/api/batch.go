@@ -1,0 +1,127 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"unsafe"
+
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// batch is admitted requests that arrived together, from their admission until the last is answered.
+type batch struct {
+	server  *Server
+	ctx     context.Context // ends when the caller has gone
+	actor   string
+	arrived machine.Instant
+	// A caller may use any ids, even the same one twice, so the backend sees an index into passes instead.
+	passes []pass
+	// held is the memory of passes, all of which is kept for as long as one request waits.
+	held       quota.Holding
+	unanswered atomic.Int32
+
+	copies  int          // of each answer that are made on its way out
+	deliver func(answer) // must not block
+	reply   func(*pb.Response)
+	// spell, if set, is the one in which the requests' stream began.
+	spell *spell
+	// served, if set, is called once the answers that the batch has at once have been delivered.
+	served func()
+}
+
+// answer is a response on its way to the caller. It lasts only until deliver returns.
+type answer struct {
+	*pb.Response
+	size int
+	// held is to be released from the server's memory once the answer has left. An operator's holds nothing.
+	held quota.Holding
+}
+
+func (s *Server) newBatch(ctx context.Context, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
+	b := &batch{server: s, ctx: ctx, actor: caller.Name, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
+	b.held = quota.Holding{Payer: quota.PayerOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
+	b.reply = b.answer
+	b.unanswered.Store(int32(len(passes)))
+	s.memory.Charge(b.held)
+	return b
+}
+
+// submit starts the requests. Gets and lists take a worker's time, so they wait for their turn in a lane. All
+// else is only handed to the core, which has turns of its own, so a write or an operator's order never waits for a read.
+// If the caller can spare its goroutine, and no reads wait, it does its own.
+func (b *batch) submit(canSpare bool) {
+	reads := 0
+	for i := range b.passes {
+		if request := b.passes[i].request; request.GetGet() != nil || request.GetList() != nil {
+			b.passes[reads], b.passes[i] = b.passes[i], b.passes[reads]
+			reads++
+		}
+	}
+	for i := range b.passes {
+		b.passes[i].request.Id = uint64(i)
+	}
+	switch rest := b.passes[reads:]; {
+	case len(rest) == 0:
+	case b.frozen():
+		b.refuse(rest, errFrozen)
+	default:
+		requests := make([]*pb.Request, len(rest))
+		for i := range rest {
+			requests[i], rest[i].request = rest[i].request, nil
+		}
+		b.server.config.Backend.Submit(b.actor, requests, b.reply)
+	}
+	if reads > 0 {
+		b.server.ordinary.add(b.held.Payer, task{batch: b, passes: b.passes[:reads], then: b.served}, canSpare)
+	} else if b.served != nil {
+		b.served()
+	}
+}
+
+// frozen reports whether the requests may have waited in a socket through a freeze.
+func (b *batch) frozen() bool { return b.spell != nil && b.server.thaw.over(b.spell) }
+
+// refuse answers requests that the backend has not seen.
+func (b *batch) refuse(passes []pass, refusal *pb.Error) {
+	response := refusal.Response()
+	for i := range passes {
+		response.Id, passes[i].request = passes[i].request.Id, nil
+		b.answer(response)
+	}
+}
+
+const (
+	// smallAnswer is sent whatever its payer holds.
+	smallAnswer = 4 << 10
+	// A bulkyAnswer holds up the small ones behind it, in a worker and then on the wire.
+	bulkyAnswer = 64 << 10
+)
+
+// answer settles a request's reservation, now that the size of its response is known, and delivers that.
+func (b *batch) answer(response *pb.Response) {
+	s, p, now := b.server, &b.passes[response.Id], b.server.now()
+	response.Id = p.id
+	a := answer{Response: response, size: response.SizeVT(), held: p.held}
+	s.time.settle(p, a, now)
+	switch more := (quota.Holding{Payer: p.held.Payer, Bytes: b.copies*a.size - p.held.Bytes}); {
+	case p.operator:
+		s.operatorMemory.Release(p.held)
+		a.held.Bytes = 0
+	case more.Bytes <= 0:
+	case a.size <= smallAnswer || p.writes:
+		s.memory.Charge(more)
+		a.held.Bytes += more.Bytes
+	case s.memory.Reserve(more):
+		a.held.Bytes += more.Bytes
+	default:
+		a.Response = &pb.Response{Id: p.id, Body: &pb.Response_Error{Error: errNoMemory}}
+		a.size = a.SizeVT()
+	}
+	p.tally.observe(a.GetError().GetCode(), journeyOf(p, a.Response, s.config.Region), now.Sub(b.arrived))
+	if b.unanswered.Add(-1) == 0 {
+		s.memory.Release(b.held)
+	}
+	b.deliver(a)
+}

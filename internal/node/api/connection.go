@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+)
+
+// connections bounds the memory that gRPC and net/http hold for callers: buffers, headers, messages that are half
+// received and answers that are not yet taken.
+//
+// Those libraries take such memory without asking, and give it back only when a connection closes. So each
+// connection keeps count of what it makes them hold, and when all of them hold too much, the credential that holds
+// the most loses connections. To refuse new ones instead would let whoever came first lock the operator out.
+type connections struct {
+	limit        int64
+	held         atomic.Int64
+	evicted      atomic.Uint64
+	lastEviction atomic.Pointer[time.Time]
+
+	mu     sync.Mutex
+	all    map[*connection]struct{}
+	opened uint64
+}
+
+// connection is a caller's TCP connection, beneath any TLS.
+type connection struct {
+	net.Conn
+	table  *connections
+	number uint64 // rises with each connection
+	base   int    // what it holds when it is idle
+
+	mu     sync.Mutex
+	held   int
+	closed bool
+	user   string // the last credential that it showed, or empty for a stranger
+}
+
+// listen has a listener's connections counted, each as at least so many bytes.
+func (t *connections) listen(l net.Listener, base int) net.Listener {
+	return listener{l, t, max(base, int(t.limit)/limits.ClientConnections)}
+}
+
+type listener struct {
+	net.Listener
+	table *connections
+	base  int
+}
+
+// acceptPause follows each eviction. A listener can accept faster than its connections are read, and a flood would
+// then push out every newcomer before it had shown its token. With the pause, one outlasts some seven evictions.
+const acceptPause = 25 * time.Millisecond
+
+func (l listener) Accept() (net.Conn, error) {
+	if last := l.table.lastEviction.Load(); last != nil {
+		time.Sleep(acceptPause - time.Since(*last))
+	}
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	t := l.table
+	t.mu.Lock()
+	t.opened++
+	c := &connection{Conn: accepted, table: t, number: t.opened, base: l.base}
+	t.all[c] = struct{}{}
+	t.mu.Unlock()
+	c.hold(l.base)
+	return c, nil
+}
+
+// hold adds to what the connection holds, or takes from it. It may close this connection or others.
+func (c *connection) hold(bytes int) {
+	c.mu.Lock()
+	if c.closed {
+		bytes = 0
+	}
+	c.held += bytes
+	c.mu.Unlock()
+	if c.table.held.Add(int64(bytes)) > c.table.limit && bytes > 0 {
+		c.table.evict()
+	}
+}
+
+// crowded reports whether the connection should be given no further bulky answer until it has taken some.
+func (c *connection) crowded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(c.held) > c.table.limit/4
+}
+
+func (c *connection) usedBy(credential string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.user = credential
+}
+
+func (c *connection) Close() error {
+	c.table.mu.Lock()
+	c.forget()
+	c.table.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// forget is called with the table's lock held.
+func (c *connection) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.table.held.Add(-int64(c.held))
+	c.held, c.closed = 0, true
+	delete(c.table.all, c)
+}
+
+// evict closes connections until an eighth of the memory is free, so that it need not soon look at them all again.
+func (t *connections) evict() {
+	var doomed []*connection
+	t.mu.Lock()
+	if t.held.Load() > t.limit {
+		t.lastEviction.Store(new(time.Now()))
+		for users := t.users(); len(users) > 0 && t.held.Load() > t.limit-t.limit/8; {
+			u := slices.MaxFunc(users, func(a, b *user) int { return cmp.Compare(a.held, b.held) })
+			worst := u.connections[0]
+			worst.forget()
+			doomed, u.held, u.connections = append(doomed, worst.connection), u.held-worst.bytes, u.connections[1:]
+			users = slices.DeleteFunc(users, func(u *user) bool { return len(u.connections) == 0 })
+		}
+	}
+	t.mu.Unlock()
+	t.evicted.Add(uint64(len(doomed)))
+	for _, c := range doomed {
+		_ = c.Conn.Close() // It fails only if its server has closed it meanwhile.
+	}
+}
+
+// user is the connections of one credential, or of all strangers, with the first to be closed at the front.
+type user struct {
+	held        int
+	connections []weighed
+}
+
+type weighed struct {
+	*connection
+	bytes int
+}
+
+// trifle is enough for a connection to shake hands and send its first headers. Of those that hold no more,
+// the oldest is closed first: an operator's new connection is a stranger's too, until its headers have come.
+const trifle = headerGrowth * httpBufferBytes
+
+func (t *connections) users() []*user {
+	byName := map[string]*user{}
+	for c := range t.all {
+		c.mu.Lock()
+		name, held := c.user, c.held
+		c.mu.Unlock()
+		u := cmp.Or(byName[name], &user{})
+		u.held, u.connections, byName[name] = u.held+held, append(u.connections, weighed{c, held}), u
+	}
+	for _, u := range byName {
+		slices.SortFunc(u.connections, func(a, b weighed) int {
+			return cmp.Or(cmp.Compare((b.bytes-b.base-1)/trifle, (a.bytes-a.base-1)/trifle), cmp.Compare(a.number, b.number))
+		})
+	}
+	return slices.Collect(maps.Values(byName))
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+)
+
+// What gRPC holds, beyond messages.
+const (
+	grpcConnectionBytes = 2*socketBufferBytes + 64<<10 // with its goroutines and TLS
+	grpcCallBytes       = 32 << 10                     // its goroutines and headers
+	messageHeaderBytes  = 5
+)
+
+// grpcConnection counts the bytes of messages that gRPC has received and no handler has finished with.
+//
+// gRPC lets each of a connection's streams send a whole message of 8 MiB but for its last byte, and tells nobody.
+// So this reads along, above TLS, and adds up the lengths of HTTP/2's DATA frames.
+type grpcConnection struct {
+	net.Conn
+	credentials.AuthInfo
+	raw *connection
+
+	// Where gRPC's one reading goroutine is in the frames.
+	header     [9]byte
+	headerRead int
+	toSkip     int
+	inData     bool
+
+	mu     sync.Mutex
+	unread int
+	calls  int
+}
+
+// countingCredentials puts a grpcConnection above each handshake.
+type countingCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := c.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	counted := &grpcConnection{Conn: secured, AuthInfo: info, raw: raw.(*connection), toSkip: len(http2.ClientPreface)}
+	return counted, counted, nil
+}
+
+// connectionOf returns the connection of a gRPC call.
+func connectionOf(call context.Context) *grpcConnection {
+	from, _ := peer.FromContext(call)
+	return from.AuthInfo.(*grpcConnection)
+}
+
+func (c *grpcConnection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if data := c.dataIn(p[:n]); data > 0 {
+		c.change(data, 0)
+	}
+	return n, err
+}
+
+// dataIn returns how many of the connection's next bytes are the payload of DATA frames.
+func (c *grpcConnection) dataIn(next []byte) (data int) {
+	for len(next) > 0 {
+		n := min(c.toSkip, len(next))
+		if c.toSkip -= n; c.inData {
+			data += n
+		}
+		copied := copy(c.header[c.headerRead:], next[n:])
+		next, c.headerRead = next[n+copied:], (c.headerRead+copied)%len(c.header)
+		if copied > 0 && c.headerRead == 0 {
+			c.toSkip = int(c.header[0])<<16 | int(c.header[1])<<8 | int(c.header[2])
+			c.inData = http2.FrameType(c.header[3]) == http2.FrameData
+		}
+	}
+	return data
+}
+
+// consumed notes that a handler has finished with a message of so many bytes.
+func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0) }
+
+// beginCall counts a call until the function that it returns is called.
+func (c *grpcConnection) beginCall() (end func()) {
+	c.change(0, 1)
+	return func() { c.change(0, -1) }
+}
+
+func (c *grpcConnection) change(unread, calls int) {
+	c.mu.Lock()
+	before := c.unread
+	c.unread, c.calls = max(0, c.unread+unread), c.calls+calls
+	if calls < 0 && c.calls == 0 {
+		// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
+		c.unread = 0
+	}
+	more := c.unread - before + calls*grpcCallBytes
+	c.mu.Unlock()
+	c.raw.hold(more)
+}
+
+// countStream is the interceptor of every streaming call.
+func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	defer connectionOf(stream.Context()).beginCall()()
+	return handler(service, stream)
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// stuck returns a backend whose reads keep their workers until the test lets go.
+func stuck() (backend *script, letGo func()) {
+	released, letGo := context.WithCancel(context.Background())
+	return answering(func(request *pb.Request) *pb.Response {
+		if request.GetGet() != nil {
+			<-released.Done()
+		}
+		return record([]byte("1"))
+	}), letGo
+}
+
+// occupy gives each of the ordinary lane's workers a read.
+func occupy(t *testing.T, s *Server, backend *script) {
+	for i := range int64(memoryBytes / workerBytes) {
+		exchangeOn(t, s, adminToken, get(1, "occupier"))
+		await(func() bool { return backend.submitted.Load() > i })
+	}
+}
+
+func await(condition func() bool) {
+	for !condition() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestABurstOfReadsIsQueuedAndNotShed(t *testing.T) {
+	backend, letGo := stuck()
+	s, _ := start(t, backend)
+	defer letGo()
+	occupy(t, s, backend)
+	requests := make([]*pb.Request, limits.BatchRequests)
+	for i := range requests {
+		requests[i] = get(uint64(i), "acme")
+	}
+	const batches = 6
+	var streams []pb.Homeport_ExchangeClient
+	for range batches {
+		streams = append(streams, exchangeOn(t, s, tenantToken, requests...))
+	}
+	await(func() bool { return s.ordinary.length() == batches*len(requests) })
+
+	// Neither a write nor an operator's order waits behind them.
+	write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}}}}
+	for _, request := range []*pb.Request{write, {Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: pb.East}}}} {
+		if refusal := must(exchangeOn(t, s, adminToken, request).Recv()).Responses[0].GetError(); refusal != nil {
+			t.Errorf("%v was refused: %v", request, refusal)
+		}
+	}
+	letGo()
+	for _, stream := range streams {
+		for answers := 0; answers < len(requests); {
+			answers += len(must(stream.Recv()).Responses)
+		}
+	}
+	await(func() bool { return s.memory.Held()+s.operatorMemory.Held() == 0 })
+}
+
+func TestReadsWhoseCallersHaveGoneAreDropped(t *testing.T) {
+	backend, letGo := stuck()
+	s, _ := start(t, backend)
+	defer letGo()
+	occupy(t, s, backend)
+	before, conn := backend.submitted.Load(), dial(t, s)
+	hasty := get(1, "acme")
+	hasty.TimeoutMs = 1
+	timedOut := exchangeOn(t, s, tenantToken, hasty)
+	_ = must(pb.NewHomeportClient(conn).Exchange(bearing(t, tenantToken))).Send(&pb.RequestBatch{Requests: []*pb.Request{get(2, "acme")}})
+	await(func() bool { return s.ordinary.length() == 2 })
+	open := openStreams(s)
+	conn.Close()
+	await(func() bool { return openStreams(s) < open })
+	time.Sleep(2 * time.Millisecond)
+
+	letGo()
+	if refusal := must(timedOut.Recv()).Responses[0].GetError(); refusal.GetCode() != pb.Code_CODE_UNAVAILABLE {
+		t.Errorf("a read whose time was up got %v", refusal)
+	}
+	if await(func() bool { return s.memory.Held() == 0 }); backend.submitted.Load() != before {
+		t.Errorf("%d reads were made for nobody", backend.submitted.Load()-before)
+	}
+}
+
+func openStreams(s *Server) float64 {
+	var metric dto.Metric
+	_ = s.meter.streams.Write(&metric)
+	return metric.GetGauge().GetValue()
+}
+
+func TestOneTenantsLargeReadsDoNotHoldUpItsBatch(t *testing.T) {
+	neighbourServed, large, hogReads := make(chan struct{}), record(make([]byte, limits.RecordBytes)), atomic.Int64{}
+	s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+		if request.Tenant() == "neighbour" {
+			close(neighbourServed)
+			return record([]byte("1"))
+		}
+		if hogReads.Add(1) > 1 {
+			<-neighbourServed
+		}
+		return large.CloneVT()
+	}))
+	stream := exchangeOn(t, s, adminToken, get(1, "hog"), get(2, "hog"), get(3, "neighbour"))
+	for answers := 0; answers < 3; {
+		answers += len(must(stream.Recv()).Responses)
+	}
+}

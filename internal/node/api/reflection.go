@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+)
+
+// tolerate lets in a call that needs no token: reflection, like the OpenAPI document, is public.
+// Nobody can be charged for such calls, so they are few and short.
+func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
+	if s.tokenless.Add(1) > limits.TokenlessCalls {
+		s.tokenless.Add(-1)
+		return nil, statusOf(errNoMemory)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limits.TransferTime)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		s.tokenless.Add(-1)
+	})
+	return ctx, nil
+}
+
+// guardedRegistrar registers gRPC's reflection service so that it sees only guardedStreams.
+type guardedRegistrar struct{ *grpc.Server }
+
+var _ reflection.GRPCServer = guardedRegistrar{}
+
+func (r guardedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	guarded, stream := *service, service.Streams[0]
+	handle := stream.Handler
+	stream.Handler = func(server any, stream grpc.ServerStream) error { return handle(server, guardedStream{stream}) }
+	guarded.Streams = []grpc.StreamDesc{stream}
+	r.Server.RegisterService(&guarded, implementation)
+}
+
+// guardedStream keeps a stranger's questions small, since each answer repeats its question.
+type guardedStream struct{ grpc.ServerStream }
+
+func (s guardedStream) RecvMsg(question any) error {
+	var frame codec.Frame
+	if err := s.ServerStream.RecvMsg(&frame); err != nil {
+		return err
+	}
+	if len(frame) > limits.OpaqueBytes {
+		return statusOf(validate.TooLarge("a question for reflection may take %d bytes", limits.OpaqueBytes))
+	}
+	connectionOf(s.Context()).consumed(len(frame))
+	return proto.Unmarshal(frame, question.(proto.Message))
+}
+
+// SendMsg counts an answer until its connection closes, since nothing says when the stranger has taken it.
+func (s guardedStream) SendMsg(answer any) error {
+	connectionOf(s.Context()).raw.hold(proto.Size(answer.(proto.Message)))
+	return s.ServerStream.SendMsg(answer)
+}
