@@ -1,0 +1,154 @@
+package hostile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+const pause = 20 * time.Millisecond
+
+func TestAttacks(t *testing.T) {
+	s := newSiege(t)
+	for _, c := range []struct {
+		name   string
+		attack func(*assault)
+	}{
+		{"nothing", func(*assault) {}},
+		{"reflection left unread", reflectionLeftUnread},
+		{"many connections with endless headers", endlessHeaders},
+		{"messages half sent", messagesHalfSent},
+		{"uploads half sent", uploadsHalfSent},
+		{"large lists", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(256, list(hog, ""))) }},
+		{"large lists under the neighbour's token", func(a *assault) { a.flood(4, a.tokens["shop"], pause, batch(256, list(hog, ""))) }},
+		{"large gets", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(1024, get(hog, ""))) }},
+		{"streams left unread", func(a *assault) {
+			a.floodUnread(32, a.tokens[hog], pb.Homeport_Exchange_FullMethodName, batch(64, list(hog, "")))
+		}},
+		{"calls left unread", callsLeftUnread},
+		{"pages left unread", func(a *assault) {
+			request := []byte(head("GET", "/v1/tenants/hog/records", a.tokens[hog]) + "\r\n")
+			a.from(200, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
+		}},
+		{"routes", func(a *assault) {
+			a.flood(4, a.tokens[hog], 0, batch(limits.BatchRequests, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}))
+		}},
+		{"questions for every shard", func(a *assault) {
+			a.flood(1, a.tokens["shop"], pause, batch(1024, &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}},
+				&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}))
+		}},
+		{"large commits", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(2, largeCommit(hog))) }},
+		{"large commits across the link", func(a *assault) { a.flood(4, a.tokens[visitor], pause, batch(2, largeCommit(visitor))) }},
+		{"commits of many tiny operations", tinyOperations},
+	} {
+		t.Run(c.name, func(t *testing.T) { s.withstand(t, c.attack) })
+	}
+	t.Run("commits that read much and fail", func(t *testing.T) {
+		a := s.withstand(t, func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(16, failingCommit())) })
+		if a.answers.Load() > a.writes.Load() {
+			t.Errorf("the shard made %d of these, and only %d of the neighbour's small writes", a.answers.Load(), a.writes.Load())
+		}
+	})
+	t.Run("padded gets that wait", func(t *testing.T) { s.withstandWaiting(t, paddedGets) })
+	t.Run("lists that wait", func(t *testing.T) {
+		s.withstandWaiting(t, func(a *assault, after string) {
+			a.flood(1, a.tokens[visitor], time.Minute, batch(limits.BatchRequests, list(visitor, after)))
+		})
+	})
+}
+
+// withstandWaiting gives an attack a token that East cannot reach during a cut. It then heals the cut
+// in the midst of the attack, so that all the reads that wait are due at once.
+func (s *siege) withstandWaiting(t *testing.T, attack func(a *assault, after string)) {
+	s.Must(s.Cut())
+	written, err := s.Client().In(pb.West).Put(t.Context(), visitor, "small", []byte("1"))
+	s.Must(err)
+	s.withstand(t, func(a *assault) {
+		attack(a, written.Token)
+		time.Sleep(leastTime * 2 / 3)
+		if err := s.Heal(); err != nil {
+			t.Error(err)
+		}
+	})
+	harness.Eventually(t, "East has the token's write", func() error { return once(s.operator, get(visitor, written.Token)) })
+}
+
+func paddedGets(a *assault, after string) {
+	const unknownField = 1000
+	request := get(visitor, after)
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), make([]byte, 4<<20)))
+	a.flood(4, a.tokens[visitor], 0, batch(1, request))
+}
+
+func reflectionLeftUnread(a *assault) {
+	frame, _ := proto.Marshal(&reflectionpb.ServerReflectionRequest{
+		Host: strings.Repeat("h", 8_000_000), MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{},
+	})
+	a.floodUnread(limits.TokenlessCalls, "", reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName, frame)
+}
+
+func endlessHeaders(a *assault) {
+	var headers strings.Builder
+	for i := 0; headers.Len() < limits.HeaderBytes; i++ {
+		fmt.Fprintf(&headers, "%x:\r\n", i)
+	}
+	request, preface := []byte(head("GET", "/healthz", "")+headers.String()), calls(0, "", "", 0, nil)
+	a.from(1500, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
+	a.from(500, func(target clusterfile.Node) { a.hold(target.GRPC, preface) })
+}
+
+func messagesHalfSent(a *assault) {
+	wire := calls(64, a.tokens[hog], pb.Homeport_Commit_FullMethodName, limits.RequestBytes, make([]byte, 1<<20))
+	a.from(12, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+func uploadsHalfSent(a *assault) {
+	for _, size := range []int{60_000, limits.RecordBytes} {
+		request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", head("PUT", "/v1/tenants/hog/records/k", a.tokens[hog]), size+1, largeDocument()[:size])
+		a.from(300, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
+	}
+}
+
+func callsLeftUnread(a *assault) {
+	message := codec.Encode(list(hog, "").GetList())
+	wire := calls(200, a.tokens[hog], pb.Homeport_List_FullMethodName, len(message), message)
+	a.from(4, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+func largeCommit(tenant string) *pb.Request {
+	var ops []*pb.Op
+	for i := range 3 {
+		ops = append(ops, &pb.Op{Key: fmt.Sprint("large-", i), Value: largeDocument()})
+	}
+	return commit(tenant, ops...)
+}
+
+// tinyOperations sends what takes thirty times the memory once it is decoded.
+func tinyOperations(a *assault) {
+	ops := make([]*pb.Op, limits.CommitOps)
+	for i := range ops {
+		ops[i] = &pb.Op{Key: "k"}
+	}
+	a.flood(4, a.tokens[hog], pause, batch(1000, commit(hog, ops...)))
+}
+
+// failingCommit has the shard read all the hog's large records, and only then find a condition unmet.
+func failingCommit() *pb.Request {
+	var ops []*pb.Op
+	for i := range largeRecords {
+		ops = append(ops, &pb.Op{Key: fmt.Sprint("large-", i), IfMatch: "*"})
+	}
+	ops[largeRecords-1].IfMatch = "another"
+	return commit(hog, ops...)
+}

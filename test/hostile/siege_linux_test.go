@@ -1,0 +1,192 @@
+package hostile
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+const (
+	budgetMiB = 512
+	mostMiB   = budgetMiB * 5 / 4
+	shards    = 8
+	// With a fourth node, some requests enter at a node that has no copy of their shard, and are passed on.
+	nodes = 4
+
+	// An attack lasts for leastTime, and until the neighbour and the operator have each had leastRounds.
+	leastTime   = 3 * time.Second
+	leastRounds = 20
+
+	// The hog's home is East, where it is attacked from. The visitor's is West, so its writes cross the link.
+	hog, visitor = "hog", "visitor"
+	largeRecords = limits.OverwrittenBytes / limits.RecordBytes
+)
+
+// siege is a cluster whose East is attacked, and the two callers who must not suffer for it.
+type siege struct {
+	*harness.Cluster
+	targets []clusterfile.Node
+	// tokens has a tenant's own token under its name, and an application's under "shop".
+	tokens map[string]string
+	// The neighbour is a tenant in the hog's shard, and uses the application's token.
+	neighbourName       string
+	neighbour, operator *client.Client
+}
+
+// largeDocument is as large as a record may be, and hardly compresses.
+var largeDocument = sync.OnceValue(func() []byte {
+	noise := make([]byte, (limits.RecordBytes-2)/4*3)
+	_, _ = rand.Read(noise)
+	return []byte(`"` + base64.StdEncoding.EncodeToString(noise) + `"`)
+})
+
+func newSiege(t *testing.T) *siege {
+	options := local.Options{Binary: harness.PlainBinary(t), Nodes: nodes, Shards: shards, Memory: fmt.Sprint(budgetMiB, "MiB")}
+	s := &siege{Cluster: harness.Start(t, options), tokens: map[string]string{}}
+	s.operator = s.Client().In(pb.East)
+	for i := range nodes {
+		s.targets = append(s.targets, s.Node(fmt.Sprint("east-", i)))
+	}
+	for i := 0; s.neighbourName == "" || pb.ShardOf(s.neighbourName, shards) != pb.ShardOf(hog, shards); i++ {
+		s.neighbourName = fmt.Sprint("neighbour-", i)
+	}
+	var err error
+	ctx := t.Context()
+	for tenant, home := range map[string]pb.Region{hog: pb.East, visitor: pb.West, s.neighbourName: pb.East} {
+		_, err = s.operator.CreateTenant(ctx, tenant, home)
+		s.Must(err)
+		s.tokens[tenant], err = s.operator.CreateCredential(ctx, tenant, "tenant", tenant)
+		s.Must(err)
+	}
+	s.tokens["shop"], err = s.operator.CreateCredential(ctx, "shop", "application", "")
+	s.Must(err)
+	for i := range largeRecords {
+		for _, tenant := range []string{hog, visitor} {
+			_, err = s.Client().Put(ctx, tenant, fmt.Sprint("large-", i), largeDocument())
+			s.Must(err)
+		}
+	}
+	neighbour, err := client.New(client.Config{East: []string{s.targets[0].GRPC}, Token: s.tokens["shop"]})
+	s.Must(err)
+	t.Cleanup(func() { _ = neighbour.Close() })
+	s.neighbour = neighbour.In(pb.East)
+	return s
+}
+
+// once makes one attempt, so that no retry hides a refusal.
+func once(c *client.Client, request *pb.Request) error {
+	ended := make(chan *pb.Error, 1)
+	c.Send(client.Call{Request: request, Once: true, Done: func(r client.Result) { ended <- r.Err }})
+	if refusal := <-ended; refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func (s *siege) neighbourWrites() error {
+	return once(s.neighbour, commit(s.neighbourName, &pb.Op{Key: "k", Value: []byte("1")}))
+}
+
+func (s *siege) neighbourReads() error { return once(s.neighbour, list(s.neighbourName, "")) }
+
+// neighbourConnects reads at each node in turn, over a new HTTP connection.
+func (s *siege) neighbourConnects(round int) error {
+	return s.Do(s.targets[round%nodes].Name, "GET", "/v1/tenants/"+s.neighbourName+"/records", "",
+		"Authorization", "Bearer "+s.tokens[s.neighbourName], "Connection", "close").OK()
+}
+
+func (s *siege) operatorAsks(round int) error {
+	return s.Do(s.targets[round%nodes].Name, "POST", "/v1/failovers", `{"from":"west","dry_run":true}`, "Connection", "close").OK()
+}
+
+// assault is one attack under way.
+type assault struct {
+	*siege
+	ctx context.Context // ends with the attack
+	// answers counts what the attackers were given other than `overloaded`, and writes the neighbour's writes.
+	answers, writes atomic.Int64
+	attackers       sync.WaitGroup
+}
+
+// withstand runs an attack, and fails the test if a node passes its memory or a bystander is refused.
+func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
+	bystanders := map[string]func(round int) error{
+		"the neighbour's write": func(int) error { return s.neighbourWrites() }, "the neighbour's read": func(int) error { return s.neighbourReads() },
+		"the neighbour's new connection": s.neighbourConnects, "the operator's request": s.operatorAsks,
+	}
+	for what, try := range bystanders {
+		harness.Eventually(t, what+" before the attack", func() error { return errors.Join(try(0), try(1), try(2), try(3)) })
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	a := &assault{siege: s, ctx: ctx}
+	defer a.attackers.Wait()
+	defer stop()
+	s.peaks(t)
+	a.attackers.Go(func() { attack(a) })
+	var watching sync.WaitGroup
+	for what, try := range bystanders {
+		watching.Go(func() { a.watch(t, what, try) })
+	}
+	watching.Wait()
+	peaks := s.peaks(t)
+	t.Logf("the attackers had %d answers; the nodes' peaks were %v MiB", a.answers.Load(), peaks)
+	if slices.Max(peaks) > mostMiB {
+		t.Errorf("a node with a budget of %d MiB held %d", budgetMiB, slices.Max(peaks))
+	}
+	return a
+}
+
+// watch repeats a bystander's request throughout the attack. It shows the latency, and does not judge it.
+func (a *assault) watch(t *testing.T, what string, try func(round int) error) {
+	var waits []time.Duration
+	for end := time.Now().Add(leastTime); len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		began := time.Now()
+		if err := try(len(waits)); err != nil {
+			t.Errorf("%s failed after %d rounds: %v", what, len(waits), err)
+			return
+		}
+		waits = append(waits, time.Since(began).Round(100*time.Microsecond))
+		if what == "the neighbour's write" {
+			a.writes.Add(1)
+		}
+	}
+	slices.Sort(waits)
+	t.Logf("%s: p50 %v, p99 %v", what, waits[len(waits)/2], waits[len(waits)*99/100])
+}
+
+var peakLine = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
+
+// peaks returns the most that each node of both regions has had resident since the last call, in MiB.
+func (s *siege) peaks(t *testing.T) (peaks []int) {
+	for _, region := range []string{"east-", "west-"} {
+		for i := range nodes {
+			folder := fmt.Sprintf("/proc/%d/", s.Node(fmt.Sprint(region, i)).PID)
+			status, _ := os.ReadFile(folder + "status")
+			match := peakLine.FindSubmatch(status)
+			if match == nil {
+				t.Fatalf("%s%d is dead", region, i)
+			}
+			kiB, _ := strconv.Atoi(string(match[1]))
+			peaks = append(peaks, kiB>>10)
+			_ = os.WriteFile(folder+"clear_refs", []byte("5"), 0) // Where this is not allowed, peaks are since the start.
+		}
+	}
+	return peaks
+}
