@@ -1,5 +1,7 @@
 # Shedding load, at the expense of whoever floods
 
+*The gates described here counted requests, and were replaced by [charging callers](charging-callers.md).*
+
 **The problem.** At three times the peak a node must refuse early and clearly, yet at the peak it may refuse only one request in
 ten thousand. And one tenant's flood must not push out the rest.
 
@@ -13,7 +15,7 @@ ten thousand. And one tenant's flood must not push out the rest.
 So the queue was moved to where it can be counted. A stream's goroutine only decodes and admits; a fixed pool of workers does the reads. The pool also keeps
 the number of runnable goroutines small, so that the core's loop still gets its turn, and answers pings, so that a node stuck on its disk falls silent.
 
-**The rule** is in `internal/node/api/gate.go`. A gate over its limit for less than 100 ms is a burst, and admits it. Past that, a tenant is admitted only if it
+**The rule** was in `internal/node/api/gate.go`. A gate over its limit for less than 100 ms is a burst, and admits it. Past that, a tenant is admitted only if it
 holds less than an equal part of the limit. Tenants are hashed into 4,096 counters, so there is no state for each. Reads that wait for a token have their own gate,
 or a cut, during which they wait a full second, would use up the room of plain reads.
 
