@@ -16,8 +16,12 @@ import (
 const awkward = "{ \"b\": \"<&>\\u00e9\u2028\",\n\"a\": 1.50e+2 }"
 
 func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
+	return serveHTTPFor(adminToken, s, r)
+}
+
+func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	r.Header.Set("Authorization", "Bearer "+adminToken)
+	r.Header.Set("Authorization", "Bearer "+token)
 	from := &httpConnection{connection: &connection{table: &s.connections, closed: true}}
 	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
 	return w
@@ -120,9 +124,8 @@ func TestACallerWhoIsRevokedWhileAReadWaitsIsNotAnswered(t *testing.T) {
 		return record([]byte(`"written since"`))
 	})
 	s, _ := start(t, backend)
-	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/k", nil)
-	r.Header.Set("Authorization", "Bearer "+tenantToken)
-	if s.http.Handler.ServeHTTP(w, r); w.Code != http.StatusUnauthorized || backend.submitted.Load() != 1 {
+	r := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/k", nil)
+	if w := serveHTTPFor(tenantToken, s, r); w.Code != http.StatusUnauthorized || backend.submitted.Load() != 1 {
 		t.Errorf("%d %s", w.Code, w.Body)
 	}
 }
