@@ -2,12 +2,15 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tidewell.dev/homeport/internal/limits"
 )
@@ -19,15 +22,28 @@ import (
 // connection keeps count of what it makes them hold, and when all of them hold too much, the credential that holds
 // the most loses connections. To refuse new ones instead would let whoever came first lock the operator out.
 type connections struct {
-	limit        int64
-	held         atomic.Int64
-	evicted      atomic.Uint64
-	lastEviction atomic.Pointer[time.Time]
+	limit   int64
+	held    atomic.Int64
+	evicted atomic.Uint64
+	// newcomers is the half of the memory that connections may have while they are spared.
+	newcomers *semaphore.Weighted
 
 	mu     sync.Mutex
 	all    map[*connection]struct{}
 	opened uint64
 }
+
+func newConnections(limit int) *connections {
+	return &connections{limit: int64(limit), newcomers: semaphore.NewWeighted(int64(limit) / 2), all: map[*connection]struct{}{}}
+}
+
+// An operator's new connection is a stranger's too, until its headers have come, and a flood of strangers can fill the
+// memory in less than a round trip. So a connection is spared for graceTime, unless it holds more than a trifle: enough
+// to shake hands and send its headers. While too many are spared, the next ones wait in the kernel.
+const (
+	graceTime = time.Second
+	trifle    = headerGrowth * httpBufferBytes
+)
 
 // connection is a caller's TCP connection, beneath any TLS.
 type connection struct {
@@ -35,6 +51,8 @@ type connection struct {
 	table  *connections
 	number uint64 // rises with each connection
 	base   int    // what it holds when it is idle
+
+	spared atomic.Bool
 
 	mu     sync.Mutex
 	held   int
@@ -53,26 +71,28 @@ type listener struct {
 	base  int
 }
 
-// acceptPause follows each eviction. A listener can accept faster than its connections are read, and a flood would
-// then push out every newcomer before it had shown its token. With the pause, one outlasts some seven evictions.
-const acceptPause = 25 * time.Millisecond
-
 func (l listener) Accept() (net.Conn, error) {
-	if last := l.table.lastEviction.Load(); last != nil {
-		time.Sleep(acceptPause - time.Since(*last))
-	}
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	t := l.table
+	_ = t.newcomers.Acquire(context.Background(), int64(l.base+trifle)) // Only a context could make it fail.
 	t.mu.Lock()
 	t.opened++
 	c := &connection{Conn: accepted, table: t, number: t.opened, base: l.base}
+	c.spared.Store(true)
 	t.all[c] = struct{}{}
 	t.mu.Unlock()
+	time.AfterFunc(graceTime, c.endGrace)
 	c.hold(l.base)
 	return c, nil
+}
+
+func (c *connection) endGrace() {
+	if c.spared.Load() && c.spared.Swap(false) {
+		c.table.newcomers.Release(int64(c.base + trifle))
+	}
 }
 
 // hold adds to what the connection holds, or takes from it. It may close this connection or others.
@@ -81,7 +101,9 @@ func (c *connection) hold(bytes int) {
 	if c.closed {
 		bytes = 0
 	}
-	c.held += bytes
+	if c.held += bytes; c.held > c.base+trifle {
+		c.endGrace()
+	}
 	c.mu.Unlock()
 	if c.table.held.Add(int64(bytes)) > c.table.limit && bytes > 0 {
 		c.table.evict()
@@ -99,6 +121,7 @@ func (c *connection) usedBy(credential string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.user = credential
+	c.endGrace()
 }
 
 func (c *connection) Close() error {
@@ -114,6 +137,7 @@ func (c *connection) forget() {
 	defer c.mu.Unlock()
 	c.table.held.Add(-int64(c.held))
 	c.held, c.closed = 0, true
+	c.endGrace()
 	delete(c.table.all, c)
 }
 
@@ -122,7 +146,6 @@ func (t *connections) evict() {
 	var doomed []*connection
 	t.mu.Lock()
 	if t.held.Load() > t.limit {
-		t.lastEviction.Store(new(time.Now()))
 		for users := t.users(); len(users) > 0 && t.held.Load() > t.limit-t.limit/8; {
 			u := slices.MaxFunc(users, func(a, b *user) int { return cmp.Compare(a.held, b.held) })
 			worst := u.connections[0]
@@ -138,7 +161,7 @@ func (t *connections) evict() {
 	}
 }
 
-// user is the connections of one credential, or of all strangers, with the first to be closed at the front.
+// user is the connections of one credential, or of all strangers, with the first to be closed at the front: the largest, and then the oldest.
 type user struct {
 	held        int
 	connections []weighed
@@ -149,13 +172,12 @@ type weighed struct {
 	bytes int
 }
 
-// trifle is enough for a connection to shake hands and send its first headers. Of those that hold no more,
-// the oldest is closed first: an operator's new connection is a stranger's too, until its headers have come.
-const trifle = headerGrowth * httpBufferBytes
-
 func (t *connections) users() []*user {
 	byName := map[string]*user{}
 	for c := range t.all {
+		if c.spared.Load() {
+			continue
+		}
 		c.mu.Lock()
 		name, held := c.user, c.held
 		c.mu.Unlock()
@@ -164,7 +186,7 @@ func (t *connections) users() []*user {
 	}
 	for _, u := range byName {
 		slices.SortFunc(u.connections, func(a, b weighed) int {
-			return cmp.Or(cmp.Compare((b.bytes-b.base-1)/trifle, (a.bytes-a.base-1)/trifle), cmp.Compare(a.number, b.number))
+			return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.number, b.number))
 		})
 	}
 	return slices.Collect(maps.Values(byName))

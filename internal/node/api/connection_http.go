@@ -24,10 +24,10 @@ const (
 type httpConnection struct {
 	*connection
 
-	headersMu         sync.Mutex
-	serving           bool
-	prepaid, lastRead int // bytes on the wire
-	headers           int // bytes in memory
+	headersMu sync.Mutex
+	serving   bool
+	lastRead  int // bytes on the wire
+	headers   int // bytes in memory
 }
 
 type httpListener struct{ net.Listener }
@@ -37,11 +37,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Its first bytes are counted in advance. If they were counted as they came, a thousand connections that were accepted
-	// together would grow together, and push out a newcomer without any pause between the evictions.
-	c := &httpConnection{connection: accepted.(*connection), prepaid: httpBufferBytes}
-	c.recount(func() { c.headers = trifle })
-	return c, nil
+	return &httpConnection{connection: accepted.(*connection)}, nil
 }
 
 func (c *httpConnection) Read(p []byte) (int, error) {
@@ -49,9 +45,8 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 	if n > 0 {
 		c.recount(func() {
 			if c.lastRead = n; !c.serving {
-				c.headers = min(c.headers+headerGrowth*max(0, n-c.prepaid), headerGrowth*(limits.HeaderBytes+httpBufferBytes))
+				c.headers = min(c.headers+headerGrowth*n, headerGrowth*(limits.HeaderBytes+httpBufferBytes))
 			}
-			c.prepaid = max(0, c.prepaid-n)
 		})
 	}
 	return n, err
@@ -65,7 +60,7 @@ func (c *httpConnection) serve(r *http.Request) {
 			size += parsedHeaderBytes + len(name) + len(value)
 		}
 	}
-	c.recount(func() { c.serving, c.prepaid, c.headers = true, 0, size })
+	c.recount(func() { c.serving, c.headers = true, size })
 }
 
 // rest forgets a request. The last bytes that were read may have had the start of the next.

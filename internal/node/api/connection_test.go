@@ -48,7 +48,7 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 }
 
 func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
-	table := &connections{limit: 8 << 20, all: map[*connection]struct{}{}}
+	table := newConnections(8 << 20)
 	socket := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer socket.Close()
 	accept := func(user string, held int) *connection {

@@ -22,7 +22,7 @@ func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
 func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+token)
-	from := &httpConnection{connection: &connection{table: &s.connections, closed: true}}
+	from := &httpConnection{connection: &connection{table: s.connections, closed: true}}
 	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
 	return w
 }

@@ -81,7 +81,7 @@ type Server struct {
 
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
-	connections            connections
+	connections            *connections
 	time                   accounts
 	ordinary, heavy        *lane
 	workers                sync.WaitGroup
@@ -105,7 +105,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
-		connections: connections{limit: int64(config.MemoryBytes), all: map[*connection]struct{}{}},
+		connections: newConnections(config.MemoryBytes),
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.thaw.start(s.draining)
