@@ -27,6 +27,14 @@ the replica back, the new leader offered it a snapshot, which it refused for `ea
 contradicted it. Heartbeats for idle groups would mend that, at a cost for every shard. Instead a replica that refuses a snapshot or a vote
 for its leader's sake now asks that leader whether it still leads.
 
+## A doubt that no term could settle
+
+A sweep with more shards and more lost disks left a shard without a leader for good. Three voters had come back on disks from before a move, and the replica that the move
+had added came back on a later one. Its requests for votes carried its doubt, of a later term than theirs. Their leader may not lead until it has committed a Restart of at
+least that term, and nothing raised its term, since it never writes to a stranger. Now only a voter's doubt counts. A voter that tells of one and then dies did the same
+harm, so a leader that owes a later term also moves on to it. The story then showed a third: the stranger had the longest log and was elected, by voters
+whose Restart it lacked. It now erases itself on hearing of that Restart.
+
 ## A leader that could commit nothing
 
 A change of timing made `TestAnOrderThatIsHeldUpInItsRegionIsNotCarriedOutLater` fail: a takeover was carried out 15 s after it had been answered `unknown`.

@@ -44,7 +44,11 @@ func (g *Group) suspect() {
 // compare ends the copy's suspicion if it has heard enough. It runs again while the copy is below
 // its floor with no leader, because the log that set the floor may itself have been lost since.
 func (g *Group) compare() {
-	if g.installing || g.compared && (g.leader != nil || !g.log.last().before(g.floor)) {
+	if g.installing || g.compared && g.leader != nil {
+		return
+	}
+	if g.compared && !g.log.last().before(g.floor) {
+		g.eraseIfLeftOut()
 		return
 	}
 	p := g.picture()
@@ -68,6 +72,21 @@ func (g *Group) compare() {
 		g.beginEra(present)
 	}
 	g.conclude(p, without(present, g.host.name))
+}
+
+// eraseIfLeftOut erases a replica that compared logs in good faith, if the group has since restarted
+// with voters that never heard of it.
+//
+// Suppose that the group moved from c to d, and a, b and c are back on disks from before that. They go
+// on among themselves. d has the longest log, so a and b would elect it, and it could commit nothing,
+// since they hold a Restart that it lacks.
+func (g *Group) eraseIfLeftOut() {
+	if g.sound {
+		return
+	}
+	if p := g.picture(); p.running && !g.holdsMark(p.mark) && !slices.Contains(p.voters, g.host.name) {
+		g.erase("the group has restarted without it")
+	}
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -88,7 +89,11 @@ func (g *Group) receive(from *peer, e envelope) {
 	}
 	m := e.message
 	m.From, m.To = &from.id, new(raftID(g.host.name))
-	g.owe(e.doubt)
+	// Only a voter's doubt concerns the group. A replica from a history that the group has lost may ask
+	// for votes in a far later term, and since the leader never writes to it, nothing would settle that.
+	if e.doubt.term != 0 && slices.Contains(g.roster().GetVoters(), from.name) {
+		g.owe(e.doubt)
+	}
 	if (g.lead == nil || g.hearFollower(from, e)) && g.screen(from, m) {
 		g.step(m)
 	}

@@ -68,6 +68,11 @@ func (g *Group) stepDown(why string) {
 	}
 }
 
+// yieldToTerm ends this leadership as an answer from a later term would.
+func (g *Group) yieldToTerm(term uint64) {
+	g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(g.host.name)), Term: &term})
+}
+
 func (g *Group) follower(node string) *follower {
 	f := g.lead.followers[node]
 	if f == nil {

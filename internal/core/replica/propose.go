@@ -71,7 +71,13 @@ func (g *Group) submitProposals() {
 
 // proposeRestart runs before a new leader can be Leading, so nothing of its own precedes the Restart.
 func (g *Group) proposeRestart() {
-	if g.lead == nil || g.owed.term == 0 || g.owed.term > g.term() || g.lead.restarted {
+	if g.lead != nil && g.owed.term > g.term() {
+		// No Restart of this term would settle the doubt. Its owner would end this term by answering
+		// a heartbeat, but it may have died, and the group would then never be led.
+		g.yieldToTerm(g.owed.term)
+		return
+	}
+	if g.lead == nil || g.owed.term == 0 || g.lead.restarted {
 		return
 	}
 	data := []byte{kindRestart, byte(flagIf(g.owed.whole, flagWhole) | flagIf(g.owed.lossy, flagLossy))}

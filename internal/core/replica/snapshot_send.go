@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -105,7 +104,7 @@ func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	default:
 		g.abortOutgoing(f)
 		if r.Term > g.term() {
-			g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from.id, Term: &r.Term})
+			g.yieldToTerm(r.Term)
 		}
 	}
 }

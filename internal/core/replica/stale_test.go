@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -33,4 +35,48 @@ func TestAReplicaThatBelievesInAnOldLeaderCanBeAddedAgain(t *testing.T) {
 	mend()
 	c.place(0, "b", "a", "c")
 	c.settle()
+}
+
+// The group moved from c to d, and then a, b and c came back on disks from before that. d's doubt is of
+// a later term than theirs, and its requests for votes tell their leader of it.
+func TestAReplicaFromALostMoveDoesNotStopTheGroup(t *testing.T) {
+	c := running(t, 4, 1)
+	c.settle()
+	d := c.node("d")
+	var old []*vfs.MemFS
+	for _, n := range c.nodes[:3] {
+		old = append(old, n.copyOfDisk())
+	}
+	for range 5 { // each handover takes a term
+		c.place(0, "a", "b", "d")
+		c.settle()
+		c.place(0, "b", "a", "d")
+		c.settle()
+	}
+	c.kill(c.nodes...)
+	for i, disk := range old {
+		c.nodes[i].disk = disk
+	}
+	c.withheld, c.mayForget = true, true
+	c.start(c.node("a"), c.node("b"), d)
+	c.await("d to compare", time.Second, func() bool { return d.lists[0].group.compared })
+	c.isolate(d)
+	c.start(c.node("c"))
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(0) != nil })
+	c.heal()
+	c.Run(time.Second)
+	c.place(0, "a", "b", "d")
+	c.settle()
+}
+
+// A voter has told of a doubt and died, and another is elected in an earlier term than that doubt's.
+func TestALeaderThatOwesALaterTermMovesOnToIt(t *testing.T) {
+	c := running(t, 3, 1)
+	leader := c.leader(0).group
+	c.kill(c.node("c"))
+	leader.owe(doubt{term: leader.term() + 3})
+	leader.touch()
+	c.Run(time.Millisecond)
+	c.write(1)
+	c.wantRestarts(true, false)
 }
