@@ -14,7 +14,9 @@ const (
 	envelopeGap   = 10 * time.Millisecond
 	envelopeBytes = 1 << 20
 	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
-	beatSlack   = 200 * time.Millisecond
+	beatSlack = 200 * time.Millisecond
+	// silentAfter is less than the silence after which a leader is replaced, so its successor finds it silent.
+	silentAfter = beatSlack + pulsePeriod
 	forgetAfter = time.Minute
 )
 
@@ -53,7 +55,7 @@ func (mr *Mirror) peer(address machine.Peer) *peer {
 }
 
 func (p *peer) silent() bool {
-	return !slices.ContainsFunc(p.streams, func(s *stream) bool { return s.heardWithin(searchAfter) })
+	return !slices.ContainsFunc(p.streams, func(s *stream) bool { return s.heardWithin(silentAfter) })
 }
 
 func (p *peer) greet(h *mirrorpb.Hello) {

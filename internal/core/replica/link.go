@@ -19,7 +19,7 @@ type link struct {
 }
 
 func (p *peer) send(e envelope) {
-	if p.heardAt == 0 {
+	if !p.heard {
 		return
 	}
 	var due machine.Instant
@@ -70,9 +70,7 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 	if p == nil || p.life != from.Life || d.fixed() != h.m.Self().Life {
 		return
 	}
-	if p.heardAt != 0 {
-		p.heardAt = h.now
-	}
+	p.hear()
 	for len(d.rest) > 0 {
 		e := d.envelope()
 		switch g := h.groups[e.group]; {

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	pulseEvery = 3  // ticks
-	downAfter  = 15 // ticks of silence
+	pulseEvery = 3 // ticks
 	// wantedFor is how long pulses go on after the last sign that either side has a use for them.
 	wantedFor = 3 * second
 )
@@ -25,7 +24,7 @@ type peer struct {
 	address machine.Peer
 	life    uint64
 
-	heardAt     ticks // zero if it is silent
+	heard       bool // lately
 	hearsUs     bool
 	stalled     bool
 	resting     bool
@@ -41,6 +40,7 @@ type peer struct {
 	askedUntil  ticks
 
 	link
+	punctuality
 }
 
 // Up reports whether this node and another, with which it shares a group, hear each other.
@@ -49,7 +49,7 @@ func (h *Host) Up(node string) bool {
 	return node == h.name || p != nil && p.up()
 }
 
-func (p *peer) up() bool { return p.heardAt != 0 && p.hearsUs && !p.clogged }
+func (p *peer) up() bool { return p.heard && p.hearsUs && !p.clogged }
 
 // fit reports whether the peer could lead.
 func (p *peer) fit() bool { return p.up() && !p.stalled }
@@ -87,8 +87,8 @@ func (h *Host) tendPeers() {
 		h.weighHandicaps()
 	}
 	for _, p := range h.peerList {
-		if p.heardAt != 0 && (h.now-p.heardAt > downAfter || p.unused()) {
-			p.update(0, false)
+		if p.heard && (p.overdue(h.now) || p.unused()) {
+			p.update(false, false)
 		}
 		if h.now%pulseEvery == 0 || p.life == 0 {
 			p.pulse()
@@ -106,7 +106,7 @@ func (p *peer) unused() bool { return p.host.now > max(p.wantedUntil, p.askedUnt
 
 func (p *peer) pulse() {
 	h := p.host
-	if p.heardAt == 0 {
+	if !p.heard {
 		if address, ok := h.config.Resolve(p.name); ok {
 			p.address = address
 		}
@@ -116,7 +116,7 @@ func (p *peer) pulse() {
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Resting: h.resting(), Farewell: h.closed}
 	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	if p.heardAt != 0 && !p.clogged {
+	if p.heard && !p.clogged {
 		pulse.Hears = p.life
 	}
 	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
@@ -130,7 +130,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	p := h.peer(from.Name)
 	if pulse.Farewell {
 		if from.Life == p.life {
-			p.update(0, false)
+			p.update(false, false)
 		}
 		return
 	}
@@ -147,8 +147,9 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	p.hearHandicaps(pulse.Handicaps)
 	p.address, p.stalled = from.Peer, pulse.Stalled
 
-	wasSilent := p.heardAt == 0
-	p.update(h.now, pulse.Hears == h.m.Self().Life)
+	wasSilent := !p.heard
+	p.noteMessage(h.now)
+	p.update(true, pulse.Hears == h.m.Self().Life)
 	if wasSilent {
 		p.pulse()
 	}
@@ -159,8 +160,8 @@ func (p *peer) reborn(life uint64) {
 	h := p.host
 	// Answers to the old life must be out of Raft, and marked as its, before the new one is known.
 	h.turn(math.MaxInt)
-	p.update(0, false)
-	p.life, p.link = life, link{}
+	p.update(false, false)
+	p.life, p.link, p.punctuality = life, link{}, punctuality{}
 	for _, g := range h.sorted {
 		delete(g.reports, p.name)
 		if g.lead != nil {
@@ -169,10 +170,10 @@ func (p *peer) reborn(life uint64) {
 	}
 }
 
-// update notes the peer's latest pulse, or with zero that it has fallen silent.
-func (p *peer) update(heardAt ticks, hearsUs bool) {
+// update notes the peer's latest pulse, or that it has fallen silent.
+func (p *peer) update(heard, hearsUs bool) {
 	p.change(func() {
-		p.heardAt, p.hearsUs = heardAt, hearsUs
+		p.heard, p.hearsUs = heard, hearsUs
 		if !hearsUs {
 			p.unansweredSince, p.clogged = 0, false
 		}

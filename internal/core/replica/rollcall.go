@@ -32,7 +32,7 @@ func (h *Host) CallRoll() {
 	}
 	for _, p := range h.peerList {
 		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) }
-		if p.heardAt != 0 && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
+		if p.heard && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
 			p.callRoll()
 		}
 	}
@@ -54,6 +54,9 @@ func (p *peer) callRoll() {
 }
 
 func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
+	if p := h.peers[raftID(from.Name)]; p != nil && p.life == from.Life {
+		p.hear()
+	}
 	a := &replicapb.RollAnswer{}
 	for _, g := range h.sorted {
 		if g.leader != nil && g.leader.name == from.Name && g.leader.life == from.Life {

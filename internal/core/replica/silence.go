@@ -1,0 +1,42 @@
+package replica
+
+// How long to wait for a silent node is a trade. Its tenants wait that long when it has died. But if
+// it was only short of CPU, an election leaves the writes in flight with unknown outcomes, for nothing.
+// No one figure suits every machine, so each peer is judged by its own record: one that has always been
+// punctual is given up quickly, and one that has lately been late and come back gets longer.
+const (
+	steadyDownAfter   = 8  // ticks of silence
+	unsteadyDownAfter = 15 // likewise
+	// A peer is unsteady, for unsteadyFor, once it has broken a silence from shortestHiccup to
+	// longestHiccup. Pulses alone leave shorter ones, and a longer one was an outage.
+	shortestHiccup = pulseEvery + 2
+	longestHiccup  = 2 * second
+	unsteadyFor    = 300 * second
+)
+
+// punctuality is a peer's record.
+type punctuality struct {
+	lastHeard     ticks
+	unsteadyUntil ticks
+}
+
+func (r *punctuality) noteMessage(now ticks) {
+	if silence := now - r.lastHeard; r.lastHeard != 0 && shortestHiccup <= silence && silence <= longestHiccup {
+		r.unsteadyUntil = now + unsteadyFor
+	}
+	r.lastHeard = now
+}
+
+func (r *punctuality) overdue(now ticks) bool {
+	if now < r.unsteadyUntil {
+		return now-r.lastHeard > unsteadyDownAfter
+	}
+	return now-r.lastHeard > steadyDownAfter
+}
+
+// hear notes a message other than a pulse. That keeps a peer up, but only a pulse can bring it up.
+func (p *peer) hear() {
+	if p.heard {
+		p.noteMessage(p.host.now)
+	}
+}
