@@ -135,6 +135,8 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 		r.surveyFor(answer)
 	case q.GetSurvey() != nil:
 		answer(r.report())
+	case q.GetReplaced() != "":
+		answer(&routerpb.Answer{Replaced: r.hasReplaced(q.Group, q.GetReplaced())})
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):

@@ -29,6 +29,9 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
 	deadline := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
+		if local == nil && !j.isOrder() {
+			passed = r.watchDelegate(to, j.Group, passed)
+		}
 		r.askInTime(to, j.Question, deadline, passed)
 	} else {
 		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
@@ -100,7 +103,7 @@ func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	}
 	copies := atlas.Shards[j.Group]
 	for i := range copies {
-		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && m.Name != r.m.Self().Name {
+		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && !r.replaced(m.Peer) && m.Name != r.m.Self().Name {
 			return m.Peer, true
 		}
 	}

@@ -57,6 +57,7 @@ type Router struct {
 	pauses    map[uint32]*pause             // by group
 	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	clocks    map[machine.Peer]*machine.PeerClock
+	delegates map[machine.Peer]*delegate
 	deadlines *machine.Deadlines
 	surveying surveying
 	farView   farView
@@ -80,6 +81,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
 	r.intake, r.passedMemory, r.reads.idle = intake{m: m}, quota.NewMemory(passedBytes), passedBytes/workerBytes
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
+	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
 	r.remote = remoteReads{line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
@@ -121,6 +123,7 @@ func (r *Router) Changed(s *shard.Shard) {
 
 func (r *Router) Closed(s *shard.Shard) {
 	if r.shards[s.ID].CompareAndSwap(s, nil) {
+		r.leaders[s.ID] = ""
 		r.Mirror.Closed(s)
 	}
 }

@@ -47,6 +47,7 @@ type Question struct {
 	//	*Question_Move
 	//	*Question_Survey
 	//	*Question_VouchDisks
+	//	*Question_Replaced
 	Body          isQuestion_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -181,6 +182,15 @@ func (x *Question) GetVouchDisks() *VouchDisks {
 	return nil
 }
 
+func (x *Question) GetReplaced() string {
+	if x != nil {
+		if x, ok := x.Body.(*Question_Replaced); ok {
+			return x.Replaced
+		}
+	}
+	return ""
+}
+
 type isQuestion_Body interface {
 	isQuestion_Body()
 }
@@ -201,6 +211,11 @@ type Question_VouchDisks struct {
 	VouchDisks *VouchDisks `protobuf:"bytes,7,opt,name=vouch_disks,json=vouchDisks,proto3,oneof"`
 }
 
+type Question_Replaced struct {
+	// Asks whether the group has given up this node, and has another leader.
+	Replaced string `protobuf:"bytes,20,opt,name=replaced,proto3,oneof"`
+}
+
 func (*Question_Request) isQuestion_Body() {}
 
 func (*Question_Move) isQuestion_Body() {}
@@ -208,6 +223,8 @@ func (*Question_Move) isQuestion_Body() {}
 func (*Question_Survey) isQuestion_Body() {}
 
 func (*Question_VouchDisks) isQuestion_Body() {}
+
+func (*Question_Replaced) isQuestion_Body() {}
 
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -309,6 +326,8 @@ type Answer struct {
 	NotOwner bool `protobuf:"varint,10,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
 	// It was declined because it may have been too long on its way.
 	Late bool `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
+	// Of the question whether a node has been replaced.
+	Replaced bool `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Of a change: a reading of the answerer's clock.
 	Life          uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Clock         int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -416,6 +435,13 @@ func (x *Answer) GetLate() bool {
 	return false
 }
 
+func (x *Answer) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
 func (x *Answer) GetLife() uint64 {
 	if x != nil {
 		return x.Life
@@ -434,7 +460,7 @@ var File_internal_core_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xad\x03\n" +
+	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcb\x03\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -449,12 +475,13 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +
 	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
-	"vouchDisksB\x06\n" +
+	"vouchDisks\x12\x1c\n" +
+	"\breplaced\x18\x14 \x01(\tH\x00R\breplacedB\x06\n" +
 	"\x04body\" \n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\x83\x03\n" +
+	"VouchDisks\"\x9f\x03\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -466,7 +493,8 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
 	"\tnot_owner\x18\n" +
 	" \x01(\bR\bnotOwner\x12\x12\n" +
-	"\x04late\x18\f \x01(\bR\x04late\x12\x12\n" +
+	"\x04late\x18\f \x01(\bR\x04late\x12\x1a\n" +
+	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clockB5Z3tidewell.dev/homeport/internal/core/router/routerpbb\x06proto3"
 
@@ -519,6 +547,7 @@ func file_internal_core_router_routerpb_router_proto_init() {
 		(*Question_Move)(nil),
 		(*Question_Survey)(nil),
 		(*Question_VouchDisks)(nil),
+		(*Question_Replaced)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
