@@ -123,7 +123,7 @@ func TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied(t *testing.T) {
 	leader.machine.TimerLag = 10 * time.Millisecond
 	c.After(50*time.Millisecond, leader.machine.Pause) // the body has crossed, and its receipt has not
 	equal(c, "outcome unknown", c.doAt(others[0], largePut("east", 0, "")).GetError().GetOutcomeUnknown(), true)
-	c.Run(2 * time.Second)
+	c.Run(300 * time.Millisecond) // any longer, and the receiver would have dropped the body
 	leader.machine.Resume()
 	c.Run(time.Second)
 	equal(c, "seq", c.tenant(east, "east").Seq, 0)
