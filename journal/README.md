@@ -28,6 +28,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [One leader a cell](one-leader-a-cell.md): a third of the packets and syncs; BBR; and trying to give Go priorities
 - [Handing over](handing-over.md): when one machine's link is bad, and where the half-second requests came from
 - [Interrupted changes of members](interrupted-changes-of-members.md): five ways to elect nobody, a leader long gone, and a forged record
+- [What a leader's death costs](a-leader-dies.md): a wait that fits each machine, and nodes that never heard of the election
 - [Large far writes](large-far-writes.md): the body first, and waiting while the link answers
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for

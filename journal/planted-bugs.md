@@ -63,6 +63,11 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P4 | report no lag when none is known | core: `TestARegionThatRestartsInACutDoesNotKnowItsLag` |  |
 | P4 | never learn the lag | the simulator, in its first 20 seeds | later; it had demanded only that lag is never too short |
 | P4 | take a replaced leader's heartbeat for news | core: `TestALeaderThatWakesFromAPauseBringsNoNews` |  |
+| P4 | order a large far write after a pause | core: `TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied` | later; its first pause outlasted the stored body |
+| P4 | wait out a cut with a large far write | core: `TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate` | new |
+| P4 | go on leading a shard that is stalled | core: `TestAShardThatStaysStalledTriesOtherLeaders` | new |
+| P6 | give a learner entries that are not committed | replica: `TestASmallGroupSurvivesAPowerLossWhileItGrows` | new |
+| P6 | follow a leader whose entries do not arrive | core: `TestALeaderWhoseEntriesDoNotArriveIsReplaced` | new |
 | P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
 | P6 | answer the other region's read without owning the tenant | core: `TestOnlyTheOwnerAnswersAReadThatIsPassedOn` | later |

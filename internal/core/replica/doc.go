@@ -20,8 +20,8 @@
 // # Time
 //
 // Raft's own timers never run. Each pair of nodes that shares a group exchanges pulses (peer.go),
-// and elections follow from those (election.go). A group is looked after, once a tick, only while
-// it has something left to do (lead.go); an idle one costs nothing. Leadership goes to the first
+// and elections follow from their absence (silence.go, election.go). A group is looked after, once a
+// tick, only while it has something left to do (lead.go); an idle one costs nothing. Leadership goes to the first
 // node of the placement (handover.go), unless that is slow (speed.go) or handicapped (handicap.go).
 // A roll call (rollcall.go) tells a leader when it last certainly led.
 //
