@@ -263,6 +263,19 @@ var violations = []struct {
 		s.fault(Crash, "west-0")
 		s.get(pb.West, "a", "", found("1", "etag-1.1"))
 	}},
+	{ruleNeverLess, "a node restarts and shows less of the other region", func(s *story) {
+		s.get(pb.East, "a", "", found("4", "etag-2.3")).Response.AnsweredBy = pb.West
+		s.fault(Crash, "east-0")
+		s.get(pb.East, "a", "", found("1", "etag-1.1")).Response.AnsweredBy = pb.West
+	}},
+	{rulePrefix, "a region passes a read on to itself", func(s *story) {
+		s.get(pb.West, "a", "", found("4", "etag-2.3")).Response.AnsweredBy = pb.West
+	}},
+	{rulePrefix, "a read is passed on through a cut", func(s *story) {
+		call := s.get(pb.East, "a", "", found("1", "etag-1.1"))
+		call.Response.AnsweredBy = pb.West
+		s.inCut(call)
+	}},
 	{ruleLoss, "a loss is not reported", func(s *story) { s.fault(LostDisks, "east"); s.vanishes() }},
 	{ruleLoss, "only its token reports a loss from old disks", func(s *story) {
 		s.fault(LostDisks, "east")

@@ -23,12 +23,13 @@ func (f floor) allows(l *line) bool {
 type reader struct {
 	*tenant
 	shown  map[string]floor   // by the token that a read returned
-	byNode map[string][]floor // what each node showed; why is the call
+	byNode map[string][]floor // what each node showed of its own region; why is the call
+	passed map[string][]floor // and what it showed of the other
 	keys   []string           // all that were ever written, sorted
 }
 
 func (t *tenant) checkReads() {
-	r := reader{tenant: t, shown: map[string]floor{}, byNode: map[string][]floor{}}
+	r := reader{tenant: t, shown: map[string]floor{}, byNode: map[string][]floor{}, passed: map[string][]floor{}}
 	keys := map[string]bool{}
 	for _, l := range t.lines {
 		for key := range l.versions {
@@ -40,12 +41,25 @@ func (t *tenant) checkReads() {
 		if call.Request.GetGet() == nil && call.Request.GetList() == nil {
 			continue
 		}
+		if call.passedOn() {
+			t.checkPassedOn(call)
+		}
 		if call.OK() || call.Code() == pb.Code_CODE_NOT_FOUND {
 			t.Reads++
 			r.checkServed(call)
 		} else {
 			r.checkRefused(call)
 		}
+	}
+}
+
+// checkPassedOn refuses a label that cannot be true, since the label changes what a read is held to.
+func (t *tenant) checkPassedOn(call *Call) {
+	inCut := slices.ContainsFunc(t.faults, func(f *Fault) bool {
+		return f.Kind == Cut && f.Start < call.Start && f.overlaps(call.End, call.End)
+	})
+	if inCut || call.answeredBy() == call.Region {
+		t.violate(rulePrefix, "a read says that it was passed on, but cannot have crossed the link", call)
 	}
 }
 
@@ -106,7 +120,8 @@ func (r *reader) checkServed(call *Call) {
 		floor   floor
 	}{
 		{ruleToken, "a read does not show what its token names", r.tokenFloor(call)},
-		{ruleNeverLess, "a node showed less after its restart than before", r.restartFloor(call)},
+		{ruleNeverLess, "a node showed less after its restart than before", r.restartFloor(call, r.byNode)},
+		{ruleNeverLess, "a node showed less of the other region after its restart than before", r.passedFloor(call)},
 		{ruleSaved, "the final records are not what the surviving writes leave", r.finalFloor(call)},
 	} {
 		if demand.floor.line == nil {
@@ -126,9 +141,11 @@ func (r *reader) checkServed(call *Call) {
 	if r.mayShowLostWrites(call) {
 		return
 	}
-	if !call.passedOn() {
-		r.byNode[call.Node] = append(r.byNode[call.Node], floor{r.trunk, named, call})
+	floorsOf := r.byNode
+	if call.passedOn() {
+		floorsOf = r.passed
 	}
+	floorsOf[call.Node] = append(floorsOf[call.Node], floor{r.trunk, named, call})
 	if token := tokenReturned(call); token != "" && named > r.shown[token].seq {
 		r.shown[token] = floor{r.trunk, named, call}
 	}
@@ -166,18 +183,26 @@ func (r *reader) tokenFloor(call *Call) floor {
 	return r.shown[token]
 }
 
-// restartFloor is the most that the call's node showed before it last crashed.
-func (r *reader) restartFloor(call *Call) (most floor) {
+// passedFloor holds only a read that was passed on, since the node's own region may still be behind.
+func (r *reader) passedFloor(call *Call) floor {
+	if !call.passedOn() {
+		return floor{}
+	}
+	return r.restartFloor(call, r.passed)
+}
+
+// restartFloor is the most that the call's node showed, among those floors, before it last crashed.
+func (r *reader) restartFloor(call *Call, byNode map[string][]floor) (most floor) {
 	var crash *Fault
 	for _, f := range r.faults {
 		if f.Kind == Crash && f.Target == call.Node && f.Start < call.Start {
 			crash = f
 		}
 	}
-	if crash == nil || r.disksLostIn(call.Region, 0) || r.disksLostIn(call.answeredBy(), 0) {
+	if crash == nil || r.disksLostIn(call.Region, 0) {
 		return floor{}
 	}
-	shown := r.byNode[call.Node]
+	shown := byNode[call.Node]
 	// Reads before the crash are all behind us, so all but the highest of them can be dropped.
 	kept := shown[:0]
 	for _, f := range shown {
@@ -190,7 +215,7 @@ func (r *reader) restartFloor(call *Call) (most floor) {
 	if most.line != nil {
 		kept = append(kept, most)
 	}
-	r.byNode[call.Node] = kept
+	byNode[call.Node] = kept
 	if call.passedOn() && r.rivalMayFollow(call.Start) {
 		return r.beforeOwnWrites(most, call.Region)
 	}
