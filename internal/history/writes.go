@@ -72,7 +72,9 @@ func (t *tenant) mayHaveBeenStranded(w *write, call *Call) bool {
 	if t.during(FalseWord, call.Start, call.End) != nil || t.during(LostDisks, call.Start, call.End) != nil {
 		return true
 	}
-	undone := t.rivalMayFollow(call.Start) || t.disksLostIn(writerOf(w.epoch).Other(), call.Start)
+	// A takeover that is lost with its disks never reached the writer's region, so it judged no call sent there.
+	taker := writerOf(w.epoch).Other()
+	undone := t.rivalMayFollow(call.Start) || call.Region == taker && t.disksLostIn(taker, call.Start)
 	return undone && !slices.ContainsFunc(t.trunk.writes, func(other *write) bool {
 		if other == nil || other.firstAck() == nil {
 			return false
