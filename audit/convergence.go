@@ -21,11 +21,13 @@ func (j *judge) checkConvergence() {
 			}
 		}
 	}
-	counted := 0
+	writes, creations := 0, 0
 	for _, takeover := range j.final("east", "takeovers") {
-		counted += takeover.StrandedWrites + takeover.UndoneCreations
+		writes, creations = writes+takeover.StrandedWrites, creations+takeover.UndoneCreations
 	}
-	j.demand("P1 takeovers count what they stranded", counted == len(j.final("east", "ledger")), counted)
+	ledger := j.final("east", "ledger")
+	filed := len(slices.DeleteFunc(slices.Clone(ledger), func(item answer) bool { return item.Kind == "creation" }))
+	j.demand("P1 takeovers count what they stranded", writes == filed && creations == len(ledger)-filed, writes, creations)
 	j.checkFollowers()
 	j.checkRejoins()
 	j.checkCounts()
