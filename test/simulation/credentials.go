@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"tidewell.dev/homeport/internal/history"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -67,7 +66,7 @@ func (r *run) planRevocations(plan *rand.Rand) {
 func (r *run) checkRevocations() {
 	for _, v := range r.revocations {
 		for _, p := range r.nodes[v.region] {
-			if p.core == nil || r.mayHaveForgotten() || len(r.errs) > 0 {
+			if p.core == nil || r.mayHaveForgotten(v.region) || len(r.errs) > 0 {
 				continue
 			}
 			if honoured, _ := p.judge(v.name); honoured {
@@ -81,7 +80,7 @@ func (r *run) checkRevocations() {
 func (r *run) checkCredentials() {
 	r.await("every node's trust in its credentials", func() error { return r.allJudge(keptCredential, true) })
 	for _, v := range r.revocations {
-		if !r.mayHaveForgotten() {
+		if !r.mayHaveForgotten(v.region) {
 			r.await("the spread of a revocation", func() error { return r.allJudge(v.name, false) })
 		}
 	}
@@ -98,7 +97,5 @@ func (r *run) allJudge(secret string, want bool) error {
 	return nil
 }
 
-// mayHaveForgotten reports whether a region has lost its disks by now, or an operator's word was false.
-func (r *run) mayHaveForgotten() bool {
-	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Kind != history.Rivals })
-}
+// mayHaveForgotten reports whether a region has lost its disks by now.
+func (r *run) mayHaveForgotten(region pb.Region) bool { return r.regionLost == region }
