@@ -61,7 +61,9 @@ func (r *run) watch() {
 
 // excused reports whether one writer is not promised at that time, because an operator's word was false.
 func (r *run) excused(at time.Duration) bool {
-	return slices.ContainsFunc(r.lasting, func(f *history.Fault) bool { return f.Kind == history.FalseWord && f.Start <= at })
+	return slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
+		return f.Kind == history.FalseWord && f.Start <= at && (f.End == 0 || at <= f.End || slices.Contains(r.lasting, f))
+	})
 }
 
 // forgetTakeovers runs when a region loses its disks. It may use their terms again, later.

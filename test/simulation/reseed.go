@@ -91,7 +91,8 @@ func (f *fault) loseSurvivor() {
 		if call.Code() == pb.Code_CODE_CONFLICT {
 			// The survivor was gone before it had confirmed the region's restart. To vouch is the only way
 			// on, though it says that the region was not taken over, which is false.
-			f.noteLasting(history.FalseWord, f.region)
+			word := f.note(history.FalseWord, f.region.Name())
+			word.End, faults = 0, append(faults, word) // it ends with this story, and excuses none of the later faults
 			f.clients.record(f.clients.ask(f.region, vouchFor("region")))
 		}
 		return errors.New(call.String())
