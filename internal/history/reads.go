@@ -216,25 +216,7 @@ func (r *reader) restartFloor(call *Call, byNode map[string][]floor) (most floor
 		kept = append(kept, most)
 	}
 	byNode[call.Node] = kept
-	if call.passedOn() && r.rivalMayFollow(call.Start) {
-		return r.beforeOwnWrites(most, call.Region)
-	}
 	return most
-}
-
-// beforeOwnWrites lowers a floor past the last writes that a region made itself.
-//
-// Say East takes over and strands West's write, and West restarts and passes a read on. East rightly answers
-// without the write. If a false word then lets West take over before it has undone that write, the write survives
-// after all, which nobody could know at the read. A takeover cuts off nothing else, so the rest must still be shown.
-func (r *reader) beforeOwnWrites(f floor, region pb.Region) floor {
-	for f.line != nil && f.seq > 0 {
-		if w := f.line.write(f.seq); w == nil || writerOf(w.epoch) != region {
-			break
-		}
-		f.seq--
-	}
-	return f
 }
 
 func (r *reader) finalFloor(call *Call) floor {
