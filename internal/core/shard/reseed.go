@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -30,12 +31,18 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 
 // ReadSalvage returns entries of a log from an offset on, as the ruler needs them. It blocks,
 // and is safe from any goroutine.
+//
+// Entries that were already stranded keep their term, so that the ledger can tell the branches apart.
+// Say East undoes a delete for West's takeover, takes over in turn, puts that record, and is then re-seeded.
+// As one branch, a retry of the delete in West would pass for what the put builds on, and a replay would undo it.
 func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
 		log, undos := r.view.Log(origin), r.undoReader(s.region)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
-		for i, raw := range r.entries(origin, first, log.End, UndoStepEntries, pieceBytes) {
+		by, through := log.StrandedBy(first)
+		salvage.StrandedBy = uint64(by)
+		for i, raw := range r.entries(origin, first, through, UndoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
@@ -64,7 +71,7 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
 				c.keepSalvaged(e.CloneVT())
 			}
-			c.fileReceived(&filed, p, ownership.Term(a.Term), e)
+			c.fileReceived(&filed, p, ownership.Term(cmp.Or(s.StrandedBy, a.Term)), e)
 			news = true
 		}
 		follows = p.Incarnation

@@ -17,11 +17,16 @@ func awaitingSeed(t *testing.T) (east, west *lone) {
 	west.takeOver()
 	west.write("once")
 	west.putAll(20, func(i int) (string, string) { return fmt.Sprint(i), "1" })
-	ruler := west.Account().CloneVT()
-	ruler.Outbox.Trimmed = ruler.Outbox.End
-	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: ruler}}})
-	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
+	east.beginSalvage(west)
 	return east, west
+}
+
+// beginSalvage tells a shard that the ruler's log is gone.
+func (l *lone) beginSalvage(ruler *lone) {
+	account := ruler.Account().CloneVT()
+	account.Outbox.Trimmed = account.Outbox.End
+	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: account}}})
+	l.requirePhase(ownership.Phase_PHASE_SALVAGING)
 }
 
 func (l *lone) requirePhase(want ownership.Phase) {
@@ -38,8 +43,11 @@ func (l *lone) requirePhase(want ownership.Phase) {
 }
 
 func (l *lone) salvageTo(ruler *lone) {
-	salvage, _ := l.ReadSalvage(l.region, l.State().Common+1)
-	ruler.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
+	for next := l.State().Common + 1; next <= l.Account().Outbox.End; {
+		salvage, _ := l.ReadSalvage(l.region, next)
+		ruler.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
+		next += uint64(len(salvage.Entries))
+	}
 }
 
 // pieces returns a whole snapshot, a key or two to a piece.

@@ -150,3 +150,23 @@ func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
 		bothSay(t, east, west, want)
 	}
 }
+
+// East undid its delete before it took over and put the record, so the put does not build on the delete.
+func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
+	east, west := twins(t)
+	remove := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "once", Ops: []*pb.Op{{Key: "a"}}}}}
+	east.do(remove)
+	west.takeOver()
+	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT()}}})
+	east.do(UndoStep(0))
+	east.takeOverIn(3)
+	east.put("b", "1")
+	east.put("a", "1")
+	west.do(remove)
+	west.takeOverIn(4)
+	east.beginSalvage(west)
+	east.salvageTo(west)
+	if put := west.ledger()[2]; put.Conflict == noConflict {
+		t.Fatalf("a replay would undo the retried delete: %v", put)
+	}
+}

@@ -1129,7 +1129,9 @@ type Salvage struct {
 	// The incarnation of the entry before the first.
 	Follows uint64 `protobuf:"fixed64,4,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Whose log they are of: its own, or that of a ruler that came back from old disks.
-	Origin        homeportv1.Region `protobuf:"varint,5,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	Origin homeportv1.Region `protobuf:"varint,5,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	// The earlier takeover that had already stranded them all, if one had.
+	StrandedBy    uint64 `protobuf:"varint,6,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1199,13 @@ func (x *Salvage) GetOrigin() homeportv1.Region {
 		return x.Origin
 	}
 	return homeportv1.Region(0)
+}
+
+func (x *Salvage) GetStrandedBy() uint64 {
+	if x != nil {
+		return x.StrandedBy
+	}
+	return 0
 }
 
 // Seed is a piece of the ruler's snapshot.
@@ -2784,13 +2793,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\">\n" +
 	"\bUndoStep\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\xab\x01\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\xcc\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
 	"\aentries\x18\x03 \x03(\v2\x15.homeport.shard.EntryR\aentries\x12\x18\n" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12+\n" +
-	"\x06origin\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\"\xa5\x01\n" +
+	"\x06origin\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x1f\n" +
+	"\vstranded_by\x18\x06 \x01(\x04R\n" +
+	"strandedBy\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +

@@ -450,6 +450,7 @@ func (m *Salvage) CloneVT() *Salvage {
 	r.First = m.First
 	r.Follows = m.Follows
 	r.Origin = m.Origin
+	r.StrandedBy = m.StrandedBy
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -2092,6 +2093,11 @@ func (m *Salvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StrandedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedBy))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Origin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
@@ -4027,6 +4033,9 @@ func (m *Salvage) SizeVT() (n int) {
 	}
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
+	}
+	if m.StrandedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrandedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6840,6 +6849,25 @@ func (m *Salvage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Origin |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedBy", wireType)
+			}
+			m.StrandedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedBy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12555,6 +12583,25 @@ func (m *Salvage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Origin |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedBy", wireType)
+			}
+			m.StrandedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedBy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
