@@ -56,6 +56,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
 	},
 	{
+		"salvage the writes of two takeovers as one branch",
+		[]edit{{"shard/reseed.go", "cmp.Or(s.StrandedBy, a.Term)", "cmp.Or(a.Term, s.StrandedBy)"}},
+		catcher{"internal/core/shard", "TestASalvageKeepsTwoBranchesApart"},
+	},
+	{
 		"leave a stranded creation out of the ledger",
 		[]edit{{"shard/ledger.go", "return c.addItem(in, p, e)", ""}},
 		simulator,
@@ -358,6 +363,21 @@ var mutants = []mutant{
 		"answer the other region's read without owning the tenant",
 		[]edit{{"router/remoteread.go", "return owner == r.region &&", "return owner.Valid() &&"}},
 		catcher{"internal/core", "TestOnlyTheOwnerAnswersAReadThatIsPassedOn"},
+	},
+	{
+		"answer the read of a region that has taken this one over",
+		[]edit{{"router/remoteread.go", "case term < j.AskerTerm || !r.speaksFor(", "case !r.speaksFor("}},
+		catcher{"internal/core", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
+	},
+	{
+		"pass a read on from a replica that is not ready",
+		[]edit{{"router/remoteread.go", "s == nil || !s.Status().Ready ||", "s == nil ||"}},
+		catcher{"internal/core", "TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition"},
+	},
+	{
+		"answer the read of a region that has not accepted the takeover",
+		[]edit{{"router/remoteread.go", "case term > j.AskerTerm:", "case false:"}},
+		catcher{"internal/core", "TestAReadIsPassedToASurvivorOnceItsTakeoverIsAccepted"},
 	},
 	{
 		"pass a first read on to any follower",

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -36,10 +35,11 @@ func errNotHere(j *job) *pb.Response {
 
 // readHere reads for a job off the loop.
 func (r *Router) readHere(j *job, s *shard.Shard) {
-	if j.source == farRegion && !r.speaksFor(j.GetRequest().Tenant(), s) {
-		// A follower may only be behind, so the asker gives up on the leader's word alone.
-		r.finish(j, &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0})
-		return
+	if j.source == farRegion {
+		if refusal := r.refuseRemoteRead(j, s); refusal != nil {
+			r.finish(j, refusal)
+			return
+		}
 	}
 	r.queueRead(j, s)
 }
@@ -67,9 +67,9 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 
 // considerUnfit finds another way for a read that the local replica refuses.
 func (r *Router) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
-	switch ready := s.Status().Ready; {
-	case (ready || s.Status().Leader == "") && r.passRemote(j, refusal):
-	case !ready:
+	switch {
+	case r.passRemote(j, refusal):
+	case !s.Status().Ready:
 		// A restarted node never shows less than before, and another follower may be behind that.
 		j.Latest = true
 		r.pass(j, s, refusal)

@@ -55,11 +55,14 @@ func (r *Router) passRemote(j *job, why *pb.Response) bool {
 	if weight == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || r.remote.weight+weight > mostRemoteWeight {
 		return false
 	}
-	replicas := r.Mirror.RemoteReplicas(j.Group)
-	if len(replicas) == 0 {
+	// A replica that is not ready may hold an older term than this node has shown writes of.
+	s, replicas := r.shards[j.Group].Load(), r.Mirror.RemoteReplicas(j.Group)
+	if s == nil || !s.Status().Ready || len(replicas) == 0 {
 		return false
 	}
-	q := &routerpb.Question{Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, PatienceMs: uint32(remotePatience.Milliseconds())}
+	q := &routerpb.Question{
+		Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.Account().Term, PatienceMs: uint32(remotePatience.Milliseconds()),
+	}
 	if j.source == client {
 		q.Floor = r.remote.floors[j.Group]
 	}
@@ -82,6 +85,9 @@ func (r *Router) passRemote(j *job, why *pb.Response) bool {
 func (r *Router) passedRemote(j *job, a *routerpb.Answer) {
 	switch {
 	case j.answered():
+	case a.GetAskerBehind(): // the link works, so the shard here is about to hear of the takeover
+		j.remoteHops = 0
+		r.readAgain(j, j.fallback)
 	case a.GetNotOwner():
 		j.remoteHops = remoteAttempts
 		r.advance(j)
@@ -103,6 +109,24 @@ func (r *Router) serveRemoteRead(_ machine.Sender, q *routerpb.Question, answer 
 		return
 	}
 	r.start(&job{Question: q, source: farRegion, reply: answer}, min(patienceOf(q), remotePatience))
+}
+
+// refuseRemoteRead returns nil if this replica has all that the asker may have shown and that can survive.
+//
+// That takes one term in both shards. Say West takes over on a false word, shows a write, and restarts a node.
+// East has a lease and owns the tenant in its own history, but it lacks the write, and will lose to West.
+// Nor will a later term here do: until the asker's shard has accepted it and given up its writes past the
+// cut, a word can still make that shard take over with them.
+func (r *Router) refuseRemoteRead(j *job, s *shard.Shard) *routerpb.Answer {
+	switch term := s.Account().Term; {
+	case term < j.AskerTerm || !r.speaksFor(j.GetRequest().Tenant(), s):
+		// A follower may only be behind, so the asker gives up on the leader's word alone.
+		return &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0}
+	case term > j.AskerTerm:
+		return &routerpb.Answer{Declined: true, AskerBehind: true}
+	default:
+		return nil
+	}
 }
 
 // speaksFor reports whether this region may answer a tenant's reads in the other's place. Only the

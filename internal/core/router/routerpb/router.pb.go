@@ -38,6 +38,8 @@ type Question struct {
 	Floor uint64 `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The same in the other region's group, should the read be passed on to it. Zero if the asker has none yet.
 	RemoteFloor uint64 `protobuf:"varint,11,opt,name=remote_floor,json=remoteFloor,proto3" json:"remote_floor,omitempty"`
+	// Of a read from the other region: the term of the asker's shard.
+	AskerTerm uint64 `protobuf:"varint,16,opt,name=asker_term,json=askerTerm,proto3" json:"asker_term,omitempty"`
 	// Of a change: when the asker gives up, at the least, on the clock of that life of the receiver.
 	Life   uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
@@ -121,6 +123,13 @@ func (x *Question) GetFloor() uint64 {
 func (x *Question) GetRemoteFloor() uint64 {
 	if x != nil {
 		return x.RemoteFloor
+	}
+	return 0
+}
+
+func (x *Question) GetAskerTerm() uint64 {
+	if x != nil {
+		return x.AskerTerm
 	}
 	return 0
 }
@@ -324,6 +333,8 @@ type Answer struct {
 	RemoteFloor uint64 `protobuf:"varint,11,opt,name=remote_floor,json=remoteFloor,proto3" json:"remote_floor,omitempty"`
 	// Of a read from the other region: it was declined for a reason that holds for every replica here.
 	NotOwner bool `protobuf:"varint,10,opt,name=not_owner,json=notOwner,proto3" json:"not_owner,omitempty"`
+	// Of the same: it was declined only because the asker's shard has yet to accept a takeover.
+	AskerBehind bool `protobuf:"varint,15,opt,name=asker_behind,json=askerBehind,proto3" json:"asker_behind,omitempty"`
 	// It was declined because it may have been too long on its way.
 	Late bool `protobuf:"varint,12,opt,name=late,proto3" json:"late,omitempty"`
 	// Of the question whether a node has been replaced.
@@ -428,6 +439,13 @@ func (x *Answer) GetNotOwner() bool {
 	return false
 }
 
+func (x *Answer) GetAskerBehind() bool {
+	if x != nil {
+		return x.AskerBehind
+	}
+	return false
+}
+
 func (x *Answer) GetLate() bool {
 	if x != nil {
 		return x.Late
@@ -460,7 +478,7 @@ var File_internal_core_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcb\x03\n" +
+	"*internal/core/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xea\x03\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -468,7 +486,9 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"patienceMs\x12\x16\n" +
 	"\x06latest\x18\x0f \x01(\bR\x06latest\x12\x14\n" +
 	"\x05floor\x18\f \x01(\x04R\x05floor\x12!\n" +
-	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x12\n" +
+	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1d\n" +
+	"\n" +
+	"asker_term\x18\x10 \x01(\x04R\taskerTerm\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x16\n" +
 	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
@@ -481,7 +501,7 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\x9f\x03\n" +
+	"VouchDisks\"\xc2\x03\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -492,7 +512,8 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
 	"\tnot_owner\x18\n" +
-	" \x01(\bR\bnotOwner\x12\x12\n" +
+	" \x01(\bR\bnotOwner\x12!\n" +
+	"\fasker_behind\x18\x0f \x01(\bR\vaskerBehind\x12\x12\n" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x1a\n" +
 	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x12\n" +
 	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +

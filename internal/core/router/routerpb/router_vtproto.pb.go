@@ -33,6 +33,7 @@ func (m *Question) CloneVT() *Question {
 	r.Latest = m.Latest
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
+	r.AskerTerm = m.AskerTerm
 	r.Life = m.Life
 	r.Expiry = m.Expiry
 	if m.Body != nil {
@@ -149,6 +150,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
 	r.NotOwner = m.NotOwner
+	r.AskerBehind = m.AskerBehind
 	r.Late = m.Late
 	r.Replaced = m.Replaced
 	r.Life = m.Life
@@ -240,6 +242,13 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AskerTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskerTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Latest {
 		i--
@@ -542,6 +551,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.AskerBehind {
+		i--
+		if m.AskerBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Clock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Clock))
 		i--
@@ -713,6 +732,9 @@ func (m *Question) SizeVT() (n int) {
 	}
 	if m.Latest {
 		n += 2
+	}
+	if m.AskerTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskerTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -888,6 +910,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Clock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Clock))
+	}
+	if m.AskerBehind {
+		n += 2
 	}
 	if m.Replaced {
 		n += 3
@@ -1278,6 +1303,25 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Latest = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskerTerm", wireType)
+			}
+			m.AskerTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskerTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
@@ -1789,6 +1833,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskerBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskerBehind = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
