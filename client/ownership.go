@@ -108,10 +108,19 @@ func (c *Client) ClearLosses(ctx context.Context, ids ...string) error {
 	return nil
 }
 
-// Stranded yields the ledger. An empty tenant or a zero state means any.
+// Stranded yields the ledger's writes. An empty tenant or a zero state means any.
 func (c *Client) Stranded(ctx context.Context, tenant string, state pb.StrandedState) iter.Seq2[*pb.StrandedWrite, error] {
+	return c.ledger(ctx, tenant, state, pb.KindWrite)
+}
+
+// Ledger is like [Client.Stranded], and also yields stranded creations of tenants, each before its tenant's writes.
+func (c *Client) Ledger(ctx context.Context, tenant string, state pb.StrandedState) iter.Seq2[*pb.StrandedWrite, error] {
+	return c.ledger(ctx, tenant, state, pb.KindAny)
+}
+
+func (c *Client) ledger(ctx context.Context, tenant string, state pb.StrandedState, kind string) iter.Seq2[*pb.StrandedWrite, error] {
 	return pages(func(cursor string) ([]*pb.StrandedWrite, string, error) {
-		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Cursor: cursor, Limit: limits.PageItems}
+		request := &pb.ListStrandedRequest{Tenant: tenant, State: state, Kind: kind, Cursor: cursor, Limit: limits.PageItems}
 		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}})
 		return response.GetListStranded().GetItems(), response.GetListStranded().GetNext(), err
 	})

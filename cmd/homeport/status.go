@@ -98,7 +98,7 @@ func (regions statuses) printRegions(s *session, shards bool) error {
 			r.Shards = nil
 		}
 		table.row(r, a.region, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, bounded(r.StrandedOpen, r.StrandedComplete))
+			link, lag(r.Link.GetLagSeconds()), number(r.Link.GetBacklogEvents()), r.Witness, bounded(r.ItemsOpen(), r.StrandedComplete))
 	}
 	return table.end("", nil)
 }
@@ -130,7 +130,7 @@ func (regions statuses) printShards(s *session) error {
 	for _, a := range regions {
 		for _, r := range a.value.GetShards() {
 			table.row(r, a.region, r.Shard, r.Leader, r.State, number(r.TenantsOwned)+" of "+number(r.Tenants), r.Term,
-				lag(r.LagSeconds), number(r.BacklogEvents), bounded(r.StrandedOpen, r.StrandedComplete && !a.value.Deposed.Valid()))
+				lag(r.LagSeconds), number(r.BacklogEvents), bounded(r.StrandedOpen+r.CreationsOpen, r.StrandedComplete && !a.value.Deposed.Valid()))
 		}
 	}
 	return table.end("No shard reported.", nil)

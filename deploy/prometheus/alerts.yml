@@ -60,7 +60,7 @@ groups:
           runbook: docs/runbooks/link-cut.md
 
       - alert: HomeportStrandedWrites
-        expr: max(homeport_region_stranded_open) > 0
+        expr: max(homeport_region_stranded_open + homeport_region_creations_open) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -107,8 +107,10 @@ tests:
     input_series:
       - {series: 'homeport_region_state{site="east",instance="e0",state="fenced"}', values: 1x3 0x30}
       - {series: 'homeport_region_state{site="east",instance="e0",state="rejoining"}', values: 0x3 1x30}
-      - {series: 'homeport_region_stranded_open{site="east",instance="e0"}', values: 0x5 12x30}
-      - {series: 'homeport_region_stranded_open{site="west",instance="w0"}', values: 0x5 12x30}
+      - {series: 'homeport_region_stranded_open{site="east",instance="e0"}', values: 0x5 11x30}
+      - {series: 'homeport_region_stranded_open{site="west",instance="w0"}', values: 0x5 11x30}
+      - {series: 'homeport_region_creations_open{site="east",instance="e0"}', values: 0x5 1x30}
+      - {series: 'homeport_region_creations_open{site="west",instance="w0"}', values: 0x5 1x30}
     alert_rule_test:
       - eval_time: 2m
         alertname: HomeportRegionFenced

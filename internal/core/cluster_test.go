@@ -257,7 +257,7 @@ func (c *cluster) awaitOwner(name string, owner pb.Region) {
 }
 
 func (c *cluster) ledger(region pb.Region) []*pb.StrandedWrite {
-	return c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Limit: 1000}}}).GetListStranded().Items
+	return c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny, Limit: 1000}}}).GetListStranded().Items
 }
 
 func (c *cluster) takeovers(region pb.Region) []*pb.Takeover {

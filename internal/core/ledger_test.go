@@ -59,6 +59,30 @@ func TestAStrandedTenantComesBackWithItsWrites(t *testing.T) {
 	c.expect(pb.Code_CODE_STRANDED, east, get(name, "a", items[1].Token))
 }
 
+func TestAProgramThatKnowsOnlyOfWritesCanReplayAStrandedTenant(t *testing.T) {
+	c := newCluster(t)
+	name := c.strandTenant()
+	c.bringBack(east)
+	list := func(kind string) []*pb.StrandedWrite {
+		return c.must(east, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: kind}}}).GetListStranded().Items
+	}
+	counts := func() [2]uint64 { s := c.status(east); return [2]uint64{s.StrandedOpen, s.CreationsOpen} }
+	writes, creations := list(""), list(pb.KindCreation)
+	equal(c, "the writes and the creations listed", [2]int{len(writes), len(creations)}, [2]int{3, 1})
+	equal(c, "those counted", counts(), [2]uint64{3, 1})
+	equal(c, "the alarm", c.hasAlarm(east, "1 stranded creations"), true)
+
+	refusal := c.expect(pb.Code_CODE_TENANT_NOT_FOUND, east, resolve(writes[0].Id, false)).GetError()
+	equal(c, "the refusal names the creation", strings.Contains(refusal.Detail, creations[0].Id), true)
+	c.must(west, creation(name, east))
+	c.converge()
+	for _, w := range writes {
+		c.must(east, resolve(w.Id, false))
+	}
+	c.converge()
+	equal(c, "those counted", counts(), [2]uint64{})
+}
+
 func TestAReplayedCreationThatIsStrandedInTurnIsMadeOnce(t *testing.T) {
 	c := newCluster(t)
 	name := c.strandTenant()

@@ -76,7 +76,7 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 // ledgerByState counts the open, replayed, discarded and superseded items.
 func (c *cluster) ledgerByState(region pb.Region) (counts [4]int) {
 	for i := range counts {
-		list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN + pb.StrandedState(i)}
+		list := &pb.ListStrandedRequest{Kind: pb.KindAny, State: pb.StrandedState_STRANDED_STATE_OPEN + pb.StrandedState(i)}
 		counts[i] = len(c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).GetListStranded().Items)
 	}
 	return counts

@@ -108,7 +108,8 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_tenants_owned", "Tenants that the region may write.", float64(status.TenantsOwned))
 	s.gauge("homeport_region_tenants_in_transit", "Tenants whose move was cut off, and which may have no writer.", float64(status.TenantsInTransit))
 	s.gauge("homeport_region_stranded_open", "Stranded writes that nobody has replayed or discarded; NaN if there are none so far, and more may come.", strandedOpen(status))
-	s.gauge("homeport_region_stranded_complete", "0 while that count is only a lower bound.", truth(status.StrandedComplete))
+	s.gauge("homeport_region_creations_open", "Stranded creations of tenants that nobody has replayed or discarded.", float64(status.CreationsOpen))
+	s.gauge("homeport_region_stranded_complete", "0 while the counts of stranded writes and creations are only lower bounds.", truth(status.StrandedComplete))
 	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
@@ -120,7 +121,7 @@ func (s sink) region(status *pb.StatusResponse) {
 
 // strandedOpen is not a number while a zero would be untrue. That passes no threshold, and leaves a gap in a graph.
 func strandedOpen(status *pb.StatusResponse) float64 {
-	if status.StrandedOpen == 0 && !status.StrandedComplete {
+	if status.ItemsOpen() == 0 && !status.StrandedComplete {
 		return math.NaN()
 	}
 	return float64(status.StrandedOpen)

@@ -557,11 +557,13 @@ func (x *StrandedOp) GetCurrent() []byte {
 
 // ListStrandedRequest pages through the ledger. A tenant's items come in the order they were written.
 type ListStrandedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	State         StrandedState          `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
-	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	State  StrandedState          `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
+	Cursor string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// "write", "creation" or "any". Empty means "write".
+	Kind          string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *ListStrandedRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListStrandedRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 type ListStrandedResponse struct {
@@ -1297,9 +1306,12 @@ type StatusResponse struct {
 	State        string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Term         uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	TenantsOwned uint64 `protobuf:"varint,4,opt,name=tenants_owned,json=tenantsOwned,proto3" json:"tenants_owned,omitempty"`
+	// Stranded writes that await a decision.
 	StrandedOpen uint64 `protobuf:"varint,5,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
-	Link         *Link  `protobuf:"bytes,6,opt,name=link,proto3" json:"link,omitempty"`
-	Tenants      uint64 `protobuf:"varint,7,opt,name=tenants,proto3" json:"tenants,omitempty"`
+	// Stranded creations of tenants that do.
+	CreationsOpen uint64 `protobuf:"varint,45,opt,name=creations_open,json=creationsOpen,proto3" json:"creations_open,omitempty"`
+	Link          *Link  `protobuf:"bytes,6,opt,name=link,proto3" json:"link,omitempty"`
+	Tenants       uint64 `protobuf:"varint,7,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	// The region that was taken over and is not yet reinstated, if any.
 	Deposed Region `protobuf:"varint,8,opt,name=deposed,proto3,enum=homeport.v1.Region" json:"deposed,omitempty"`
 	// "up", "down" or "none".
@@ -1323,7 +1335,7 @@ type StatusResponse struct {
 	TenantsInTransit uint64 `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
 	// Up to 20 of them.
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
-	// False while stranded_open is only a lower bound.
+	// False while stranded_open and creations_open are only lower bounds.
 	StrandedComplete bool `protobuf:"varint,33,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1390,6 +1402,13 @@ func (x *StatusResponse) GetTenantsOwned() uint64 {
 func (x *StatusResponse) GetStrandedOpen() uint64 {
 	if x != nil {
 		return x.StrandedOpen
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetCreationsOpen() uint64 {
+	if x != nil {
+		return x.CreationsOpen
 	}
 	return 0
 }
@@ -1600,8 +1619,9 @@ type ShardStatus struct {
 	Tenants      uint64 `protobuf:"varint,7,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	TenantsOwned uint64 `protobuf:"varint,8,opt,name=tenants_owned,json=tenantsOwned,proto3" json:"tenants_owned,omitempty"`
 	// Owned here, with their home in the other region.
-	TenantsAway  uint64 `protobuf:"varint,9,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
-	StrandedOpen uint64 `protobuf:"varint,10,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	TenantsAway   uint64 `protobuf:"varint,9,opt,name=tenants_away,json=tenantsAway,proto3" json:"tenants_away,omitempty"`
+	StrandedOpen  uint64 `protobuf:"varint,10,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	CreationsOpen uint64 `protobuf:"varint,45,opt,name=creations_open,json=creationsOpen,proto3" json:"creations_open,omitempty"`
 	// As in Link: 1,000,000,000 if it is unknown.
 	LagSeconds    float64 `protobuf:"fixed64,11,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	BacklogEvents uint64  `protobuf:"varint,12,opt,name=backlog_events,json=backlogEvents,proto3" json:"backlog_events,omitempty"`
@@ -1721,6 +1741,13 @@ func (x *ShardStatus) GetTenantsAway() uint64 {
 func (x *ShardStatus) GetStrandedOpen() uint64 {
 	if x != nil {
 		return x.StrandedOpen
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCreationsOpen() uint64 {
+	if x != nil {
+		return x.CreationsOpen
 	}
 	return 0
 }
@@ -3393,12 +3420,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\fR\acurrent\"\x8d\x01\n" +
+	"\acurrent\x18\x04 \x01(\fR\acurrent\"\xa1\x01\n" +
 	"\x13ListStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"x\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04kind\x18\x05 \x01(\tR\x04kind\"x\n" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
@@ -3445,13 +3473,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x9b\x06\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc2\x06\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
 	"\rtenants_owned\x18\x04 \x01(\x04R\ftenantsOwned\x12#\n" +
 	"\rstranded_open\x18\x05 \x01(\x04R\fstrandedOpen\x12%\n" +
+	"\x0ecreations_open\x18- \x01(\x04R\rcreationsOpen\x12%\n" +
 	"\x04link\x18\x06 \x01(\v2\x11.homeport.v1.LinkR\x04link\x12\x18\n" +
 	"\atenants\x18\a \x01(\x04R\atenants\x12-\n" +
 	"\adeposed\x18\b \x01(\x0e2\x13.homeport.v1.RegionR\adeposed\x12\x18\n" +
@@ -3479,7 +3508,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x96\x06\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xbd\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3491,7 +3520,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\rtenants_owned\x18\b \x01(\x04R\ftenantsOwned\x12!\n" +
 	"\ftenants_away\x18\t \x01(\x04R\vtenantsAway\x12#\n" +
 	"\rstranded_open\x18\n" +
-	" \x01(\x04R\fstrandedOpen\x12\x1f\n" +
+	" \x01(\x04R\fstrandedOpen\x12%\n" +
+	"\x0ecreations_open\x18- \x01(\x04R\rcreationsOpen\x12\x1f\n" +
 	"\vlag_seconds\x18\v \x01(\x01R\n" +
 	"lagSeconds\x12%\n" +
 	"\x0ebacklog_events\x18\f \x01(\x04R\rbacklogEvents\x12%\n" +

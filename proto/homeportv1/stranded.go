@@ -6,6 +6,13 @@ import (
 	"strings"
 )
 
+// The kinds of item in the ledger. A listing may also ask for KindAny.
+const (
+	KindWrite    = "write"
+	KindCreation = "creation"
+	KindAny      = "any"
+)
+
 // Name returns the state as HTTP spells it, such as "open".
 func (s StrandedState) Name() string {
 	return strings.ToLower(strings.TrimPrefix(s.String(), "STRANDED_STATE_"))
@@ -38,7 +45,7 @@ func (c StrandedConflict) Explain(record string) string {
 	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
 		return "its tenant's creation was stranded, and a tenant that has the name now may be another; look at it, then discard this or force the replay"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER && record == "":
-		return "its tenant's creation was stranded too; replay that first"
+		return "its tenant's creation was stranded too; replay that first, which GET /v1/stranded?kind=creation lists"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		return fmt.Sprintf("it builds on an earlier stranded write to record %q; replay that first, or force this replay", record)
 	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
@@ -51,4 +58,7 @@ func (c StrandedConflict) Explain(record string) string {
 }
 
 // IsCreation reports whether the item is a tenant's creation, and so has no ops.
-func (w *StrandedWrite) IsCreation() bool { return w.GetKind() == "creation" }
+func (w *StrandedWrite) IsCreation() bool { return w.GetKind() == KindCreation }
+
+// ItemsOpen counts the writes and the creations that await a decision.
+func (s *StatusResponse) ItemsOpen() uint64 { return s.GetStrandedOpen() + s.GetCreationsOpen() }

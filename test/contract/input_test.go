@@ -44,7 +44,7 @@ func (t trial) sendMalformed() {
 		invalid("PUT ~/records/k", "2", header...)
 	}
 	for _, path := range []string{"~/records?limit=0", "~/records?limit=1001", "~/records?limit=x", "~/records?limit=1&limit=2", "~/records?prefix=%zz",
-		"~/records/k?wait=-1s", "/v1/tenants?owner=north", "/v1/tenants?cursor=%00%ff", "/v1/tenants?cursor=!", "/v1/stranded?state=lost", "/v1/stranded?cursor=!",
+		"~/records/k?wait=-1s", "/v1/tenants?owner=north", "/v1/tenants?cursor=%00%ff", "/v1/tenants?cursor=!", "/v1/stranded?state=lost", "/v1/stranded?kind=move", "/v1/stranded?cursor=!",
 		"/v1/logs?cursor=x", "/v1/logs/east.0?after=-1", "/v1/audit?cursor=!"} {
 		invalid("GET "+path, "")
 	}

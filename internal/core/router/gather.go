@@ -177,7 +177,8 @@ func (r *Router) ledgerSettled() bool { return !r.Lease.Standing().Deposed.Valid
 
 func (r *Router) listStranded(q *pb.ListStrandedRequest, reply func(*pb.Response)) {
 	ask := func(cursor string, limit uint32) *pb.Request {
-		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Cursor: cursor, Limit: limit}}}
+		page := &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Kind: q.Kind, Cursor: cursor, Limit: limit}
+		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
 	complete := r.ledgerSettled()
 	if q.Tenant != "" {

@@ -63,6 +63,7 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.TenantsOwned += report.TenantsOwned
 	status.TenantsAway += report.TenantsAway
 	status.StrandedOpen += report.StrandedOpen
+	status.CreationsOpen += report.CreationsOpen
 	status.TenantsInTransit += report.TenantsInTransit
 	names := append(status.TenantsInTransitNames, report.TenantsInTransitNames...)
 	status.TenantsInTransitNames = names[:min(len(names), limits.NamedTenants)]
@@ -123,6 +124,7 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows; see `homeport losses`", status.LossesOpen)
 	return alarms
 }

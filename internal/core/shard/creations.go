@@ -33,22 +33,37 @@ func judgeCreation(item *shardpb.Item, tenant *row) verdict {
 
 // judgeTenant says whether a stranded write's tenant is the one that it was written to.
 func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *row) pb.StrandedConflict {
+	switch _, state := s.unmadeCreation(write, watch); {
+	case state == open:
+		return conflictEarlier
+	case state == discarded || !tenant.exists():
+		return conflictTenant
+	default:
+		return noConflict
+	}
+}
+
+// unmadeCreation finds the creation that was stranded with a write, if that is open or discarded.
+func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) (name []byte, state pb.StrandedState) {
 	for _, name := range watch.Creations {
 		var creation shardpb.Item
-		if !s.load(s.item(name), &creation) || creation.Write.Term != write.Write.Term && !slices.Equal(branchOf(&creation), branchOf(write)) {
-			continue
-		}
-		switch creation.State {
-		case open:
-			return conflictEarlier
-		case discarded:
-			return conflictTenant
+		if s.load(s.item(name), &creation) && (creation.State == open || creation.State == discarded) &&
+			(creation.Write.Term == write.Write.Term || slices.Equal(branchOf(&creation), branchOf(write))) {
+			return name, creation.State
 		}
 	}
-	if !tenant.exists() {
-		return conflictTenant
+	return nil, 0
+}
+
+// errTenantUndone refuses the replay of a write whose tenant does not exist. It names the creation, since
+// a caller that lists only writes has never seen it.
+func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
+	tenant := write.Write.Tenant
+	remedy := "create it with PUT /v1/tenants/" + tenant
+	if name, state := s.unmadeCreation(write, s.watchOf(tenant)); state == open {
+		remedy = "replay that with POST /v1/stranded/" + idSpelling.EncodeToString(name) + "/replay, or " + remedy
 	}
-	return noConflict
+	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
 
 // replayCreation creates the tenant again. This region owns it, whatever its home, as it does the
@@ -66,7 +81,7 @@ func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
 
 // appendCreation creates a tenant, and closes the stranded creations that this repeats.
 func (c *change) appendCreation(h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
-	if c.state.StrandedOpen > 0 {
+	if c.state.CreationsOpen > 0 {
 		for _, name := range c.watchOf(h.Tenant).Creations {
 			var item shardpb.Item
 			if !resolves(resolutions, name) && c.load(c.item(name), &item) && item.State == open && homeOf(&item) == h.Home {

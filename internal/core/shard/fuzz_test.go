@@ -45,7 +45,7 @@ func FuzzEntry(f *testing.F) {
 			{Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme"}}},
 			{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East}}},
 			{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{}}},
-			{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}},
+			{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny}}},
 			{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}},
 			{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}},
 		} {

@@ -96,9 +96,17 @@ func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shard
 	e.Resolutions, e.Dictionaries = nil, nil
 	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
 	c.set(c.item(name), codec.Encode(item))
-	c.state.StrandedOpen++
+	c.countOpen(item, 1)
 	c.watchItem(name, item)
 	return item
+}
+
+// countOpen counts an item as open, or with a sign of -1 as closed.
+func (c *change) countOpen(item *shardpb.Item, sign int) {
+	c.state.StrandedOpen += uint64(sign)
+	if isCreation(item) {
+		c.state.CreationsOpen += uint64(sign)
+	}
 }
 
 // filing gathers what the other region's stranded entries call for in this one.
@@ -187,10 +195,12 @@ func (c *change) restate(name []byte, state pb.StrandedState, actor string, unix
 	}
 	c.editWatch(item.Write.Tenant, func(w *shardpb.Watch) {
 		if item.State == open {
-			c.state.StrandedOpen, w.Open = c.state.StrandedOpen-1, w.Open-1
+			c.countOpen(item, -1)
+			w.Open--
 		}
 		if state == open {
-			c.state.StrandedOpen, w.Open = c.state.StrandedOpen+1, w.Open+1
+			c.countOpen(item, 1)
+			w.Open++
 		}
 	})
 	c.state.StrandedStates |= 1 << state

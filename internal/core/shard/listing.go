@@ -63,7 +63,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = idSpelling.EncodeToString(r.rest(key))
-		} else if item := r.itemIn(q.State, value); item != nil {
+		} else if item := r.itemAskedFor(q, value); item != nil {
 			fetched := r.fetched
 			described := r.describeItem(r.rest(key), item, r)
 			r.describeOps(described, item.Write)
@@ -80,10 +80,14 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb
 	return list
 }
 
-// itemIn decodes a stored item if it is in a state, or the state is zero.
-func (r *reading) itemIn(state pb.StrandedState, stored []byte) *shardpb.Item {
+// itemAskedFor decodes a stored item if it has the state and the kind that a listing asks for. Creations
+// must be asked for, since programs that know nothing of them take every item for a write.
+func (r *reading) itemAskedFor(q *pb.ListStrandedRequest, stored []byte) *shardpb.Item {
 	item := &shardpb.Item{}
-	if r.check(item.UnmarshalVTUnsafe(stored)); r.err != nil || state != 0 && item.State != state {
+	if r.check(item.UnmarshalVTUnsafe(stored)); r.err != nil || q.State != 0 && item.State != q.State {
+		return nil
+	}
+	if q.Kind != pb.KindAny && isCreation(item) != (q.Kind == pb.KindCreation) {
 		return nil
 	}
 	// The answer keeps the item's strings, and a scan reuses the bytes that they are in.

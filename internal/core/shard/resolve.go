@@ -61,7 +61,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
 		return nil
 	case !isCreation(item) && !c.tenants.current(w.Tenant).exists():
-		return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; replay that first, or create it with PUT /v1/tenants/%[1]s", w.Tenant)
+		return c.errTenantUndone(item)
 	case v.conflict != noConflict && !r.Request.Force:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
 	case isCreation(item):

@@ -218,7 +218,8 @@ func (s *Shard) Report() *pb.ShardStatus {
 	report := &pb.ShardStatus{
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
 		Tenants: uint64(s.tenants.all), TenantsOwned: uint64(s.tenants.owned), TenantsAway: uint64(s.tenants.away),
-		StrandedOpen: s.state.StrandedOpen, StrandedComplete: a.LedgerComplete(), LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
+		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
+		StrandedComplete: a.LedgerComplete(), LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor,
 	}
 	if s.status.Leading {

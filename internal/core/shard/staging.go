@@ -89,7 +89,7 @@ func (c *change) adopt(ruler *shardpb.State) {
 	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
 	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
 	c.confirm()
-	state.StrandedOpen, state.StrandedStates = ruler.StrandedOpen, ruler.StrandedStates
+	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = ruler.StrandedOpen, ruler.CreationsOpen, ruler.StrandedStates
 	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
 	c.reviewWatches()

@@ -44,7 +44,7 @@ func Writes(ctx context.Context, c *client.Client, f Filter) iter.Seq2[*pb.Stran
 			tenants = []string{""} // which the ledger takes for any
 		}
 		for _, tenant := range tenants {
-			for w, err := range c.Stranded(ctx, tenant, f.State) {
+			for w, err := range c.Ledger(ctx, tenant, f.State) {
 				if err != nil {
 					yield(nil, err)
 					return
@@ -63,7 +63,7 @@ func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, 
 	if !ok {
 		return nil, unknown(id)
 	}
-	list := &pb.ListStrandedRequest{Tenant: tenant, Cursor: id, Limit: 1} // an id serves as its tenant's cursor
+	list := &pb.ListStrandedRequest{Tenant: tenant, Kind: pb.KindAny, Cursor: id, Limit: 1} // an id serves as its tenant's cursor
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}})
 	if err != nil {
 		return nil, err

@@ -144,7 +144,7 @@ func (c *comparison) compareLedgers(ctx context.Context, tenant string) (string,
 // ledger returns a hash of each of a tenant's items, which may together be larger than memory.
 func (r region) ledger(ctx context.Context, tenant string) (map[string][sha256.Size]byte, error) {
 	writes := map[string][sha256.Size]byte{}
-	for w, err := range r.client.Stranded(ctx, tenant, 0) {
+	for w, err := range r.client.Ledger(ctx, tenant, 0) {
 		if err != nil {
 			return nil, err
 		}

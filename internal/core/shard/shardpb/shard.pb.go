@@ -2067,9 +2067,11 @@ func (x *Namesakes) GetItems() [][]byte {
 // State is all of a shard that is not per tenant or per entry. The ends of its logs are stored only
 // now and then; the last entries' keys have the truth.
 type State struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Account      *ownership.Account     `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	StrandedOpen uint64                 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account *ownership.Account     `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Counts the ledger's open items, and those of them that are creations.
+	StrandedOpen  uint64 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
+	CreationsOpen uint64 `protobuf:"varint,45,opt,name=creations_open,json=creationsOpen,proto3" json:"creations_open,omitempty"`
 	// A bit for each state that an item of the ledger has been put in.
 	StrandedStates uint32 `protobuf:"varint,40,opt,name=stranded_states,json=strandedStates,proto3" json:"stranded_states,omitempty"`
 	// Some tenant may have a Watch.
@@ -2155,6 +2157,13 @@ func (x *State) GetAccount() *ownership.Account {
 func (x *State) GetStrandedOpen() uint64 {
 	if x != nil {
 		return x.StrandedOpen
+	}
+	return 0
+}
+
+func (x *State) GetCreationsOpen() uint64 {
+	if x != nil {
+		return x.CreationsOpen
 	}
 	return 0
 }
@@ -2875,10 +2884,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xb1\b\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xd8\b\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
-	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12'\n" +
+	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12%\n" +
+	"\x0ecreations_open\x18- \x01(\x04R\rcreationsOpen\x12'\n" +
 	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12\x1a\n" +
 	"\bwatching\x18I \x01(\bR\bwatching\x12/\n" +
 	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12<\n" +

@@ -793,6 +793,7 @@ func (m *State) CloneVT() *State {
 	}
 	r := new(State)
 	r.StrandedOpen = m.StrandedOpen
+	r.CreationsOpen = m.CreationsOpen
 	r.StrandedStates = m.StrandedStates
 	r.Watching = m.Watching
 	r.Alarm = m.Alarm
@@ -2966,6 +2967,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.CreationsOpen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationsOpen))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.StrandedStates != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedStates))
 		i--
@@ -4471,6 +4479,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.StrandedStates != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedStates))
+	}
+	if m.CreationsOpen != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationsOpen))
 	}
 	if len(m.Losses) > 0 {
 		for _, e := range m.Losses {
@@ -9426,6 +9437,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationsOpen", wireType)
+			}
+			m.CreationsOpen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationsOpen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15173,6 +15203,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrandedStates |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationsOpen", wireType)
+			}
+			m.CreationsOpen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationsOpen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

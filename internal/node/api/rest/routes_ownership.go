@@ -14,6 +14,7 @@ var (
 	idParameter           = inPath("id", "The id, as an earlier answer gave it.", &huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.OpaqueBytes)})
 	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", prefixParameter.Schema)
 	stateParameter        = inQuery("state", "Only writes in this state.", enumSchema("open", "replayed", "discarded", "superseded", ""))
+	kindParameter         = inQuery("kind", "List writes, which is the default, or creations of tenants, or both.", enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny, ""))
 )
 
 func ownershipRoutes() []*route {
@@ -36,7 +37,7 @@ func ownershipRoutes() []*route {
 		parameters: []*parameter{idParameter}, gives: ok(message(&pb.Operation{})), request: getOperation,
 	}, {
 		method: "GET", path: "/v1/stranded", id: "listStranded", summary: "List the ledger of stranded writes.",
-		parameters: []*parameter{tenantFilterParameter, stateParameter, limitParameter, cursorParameter},
+		parameters: []*parameter{tenantFilterParameter, stateParameter, kindParameter, limitParameter, cursorParameter},
 		gives:      ok(message(&pb.ListStrandedResponse{})), request: listStranded,
 	}, {
 		method: "POST", path: "/v1/stranded/{id}/replay", id: "replay", summary: "Make a stranded write again, once.",
@@ -138,7 +139,7 @@ func getOperation(in *input) *pb.Request {
 }
 
 func listStranded(in *input) *pb.Request {
-	request := &pb.ListStrandedRequest{Tenant: in.text(tenantFilterParameter), Cursor: in.text(cursorParameter), Limit: in.limit()}
+	request := &pb.ListStrandedRequest{Tenant: in.text(tenantFilterParameter), Kind: in.text(kindParameter), Cursor: in.text(cursorParameter), Limit: in.limit()}
 	if name := in.text(stateParameter); name != "" {
 		var err error
 		if request.State, err = pb.ParseStrandedState(name); err != nil {

@@ -47,7 +47,8 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_ListStranded:
 		r := body.ListStranded
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit),
-			That(pb.StrandedState_name[int32(r.State)] != "", "state must be open, replayed, discarded or superseded"))
+			That(pb.StrandedState_name[int32(r.State)] != "", "state must be open, replayed, discarded or superseded"),
+			That(r.Kind == "" || r.Kind == pb.KindWrite || r.Kind == pb.KindCreation || r.Kind == pb.KindAny, "kind must be write, creation or any"))
 	case nil:
 		return Invalid("the request is empty, or of a kind that this node does not know")
 	}

@@ -39,7 +39,8 @@ function begin() {
 }
 
 function masthead() {
-  const { stranded_open: open, stranded_complete: complete, deposed } = cluster.status ?? {};
+  const { stranded_open: writes, creations_open: creations, stranded_complete: complete, deposed } = cluster.status ?? {};
+  const open = writes + creations;
   const tally = open > 0 ? compact(open) + (complete ? '' : '+') : deposed && '?';
   return h('header.masthead', h('div',
     h('a.brand', { href: '#/' }, h('img', { src: '/console/mark.svg', alt: '' }), 'Homeport'),

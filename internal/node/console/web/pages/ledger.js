@@ -14,7 +14,7 @@ const states = { open: 'Open', replayed: 'Replayed', discarded: 'Discarded', sup
 // Refusals that leave one write open, and say nothing of the next.
 const aboutOneWrite = new Set(['precondition_failed', 'conflict', 'tenant_not_found', 'too_large']);
 
-const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, state: state !== 'any' && state, cursor, limit }, parseLedger);
+const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, kind: 'any', state: state !== 'any' && state, cursor, limit }, parseLedger);
 const resolve = (item, how, body) => post(`stranded/${item.id}/${how}`, body, parseLedger);
 
 // An answer leaves out those of these members that are not set.
@@ -75,7 +75,8 @@ function prospect({ kind, conflict, conflict_key: key, before_unknown }, earlier
   }[conflict] ?? 'Its records are as it found them.';
 }
 
-function awaiting({ stranded_open: open, stranded_complete: complete }) {
+function awaiting({ stranded_open: writes, creations_open: creations, stranded_complete: complete }) {
+  const open = writes + creations;
   if (!complete && open === 0) return 'How many await a decision is not yet known.';
   return `${complete ? '' : 'At least '}${plural(open, 'awaits', 'await')} a decision.`;
 }
