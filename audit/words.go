@@ -17,7 +17,7 @@ func (j *judge) checkWords() {
 			}
 			switch {
 			case f.kind == "waiting":
-				j.demand("P6 a region that waits for a word answers nothing", !k.served() || j.passedOn(k), k)
+				j.demand("P6 a region that waits for a word answers nothing", !k.served(), k)
 			case f.kind == "vouched" && k.Start.Sub(f.start) > recovery:
 				j.checkVouchedFor(k)
 			case f.kind == "winning" && k.Kind == "write" && k.ok():
@@ -29,12 +29,6 @@ func (j *judge) checkWords() {
 			j.demand("P6 a vouch is recorded", j.recordsVouch(f), f.target, f.start)
 		}
 	}
-}
-
-// passedOn says that the call is a read which the other region answered, at a time when it could have.
-func (j *judge) passedOn(k *call) bool {
-	return k.Kind != "write" && k.AnsweredBy == other(k.Region) &&
-		!slices.ContainsFunc(j.faults, func(f fault) bool { return f.parts() && f.surrounds(k) && k.End.Before(f.end.Add(-slack)) })
 }
 
 // checkVouchedFor demands service, except of what needs a machine that is down or the other region.
