@@ -217,8 +217,12 @@ func insist(try func() *call) (*call, error) {
 
 // pages reads a list to its end.
 func (c *client) pages(k call, path string) (items []answer, err error) {
-	for query := "?limit=1000"; ; {
-		got, err := insist(func() *call { return c.send(k, "GET", path+query, "") })
+	first := path + "?limit=1000"
+	if k.Kind == "ledger" {
+		first += "&kind=any"
+	}
+	for target := first; ; {
+		got, err := insist(func() *call { return c.send(k, "GET", target, "") })
 		if err != nil {
 			return nil, err
 		}
@@ -226,7 +230,7 @@ func (c *client) pages(k call, path string) (items []answer, err error) {
 		if items = append(items, page.Items...); page.Next == "" {
 			return items, nil
 		}
-		query = "?limit=1000&cursor=" + url.QueryEscape(page.Next)
+		target = first + "&cursor=" + url.QueryEscape(page.Next)
 	}
 }
 

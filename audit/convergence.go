@@ -51,7 +51,7 @@ func (j *judge) checkMoves() {
 // checkCounts demands that a status at rest agrees with the lists, and those with the logs.
 func (j *judge) checkCounts() {
 	const rule = "P5 tenants and statuses count what is there"
-	owned, open := map[string]int{}, 0
+	owned, open := map[string]int{}, map[bool]int{} // the latter by whether the items are creations
 	for _, listed := range j.final("east", "tenants") {
 		if owned[listed.Owner]++; j.tenants[listed.Tenant] != nil {
 			j.demand(rule, listed.Owner == writer(listed.Epoch) && listed.Seq == len(j.tenants[listed.Tenant].trunk)-1, listed)
@@ -59,12 +59,13 @@ func (j *judge) checkCounts() {
 	}
 	for _, item := range j.final("east", "ledger") {
 		if item.State == "open" {
-			open++
+			open[item.Kind == "creation"]++
 		}
 	}
 	for _, region := range regions {
 		for _, status := range j.final(region, "status") {
-			j.demand(rule, status.TenantsOwned == owned[region] && status.StrandedOpen == open, region, status, owned[region], open)
+			counted := status.StrandedOpen == open[false] && status.CreationsOpen == open[true]
+			j.demand(rule, status.TenantsOwned == owned[region] && counted, region, status, owned[region], open)
 		}
 	}
 }

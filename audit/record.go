@@ -102,6 +102,7 @@ type answer struct {
 	}
 	IdempotencyKey  string `json:"idempotency_key"`
 	StrandedOpen    int    `json:"stranded_open"`
+	CreationsOpen   int    `json:"creations_open"`
 	TenantsOwned    int    `json:"tenants_owned"`
 	StrandedWrites  int    `json:"stranded_writes"`
 	UndoneCreations int    `json:"undone_creations"`

@@ -128,7 +128,7 @@ func (o *observer) records(tenant string) {
 
 func (o *observer) ledger() {
 	pages(func(cursor string) string {
-		request := &pb.ListStrandedRequest{Cursor: cursor, Limit: pageItems}
+		request := &pb.ListStrandedRequest{Kind: pb.KindAny, Cursor: cursor, Limit: pageItems}
 		return o.do(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: request}}).GetListStranded().GetNext()
 	})
 }

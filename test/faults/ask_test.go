@@ -212,9 +212,7 @@ func (r *run) owner(region pb.Region, tenant string, home, owner pb.Region) *pb.
 func (r *run) filed(region pb.Region, tenant string, writes int) []*pb.StrandedWrite {
 	r.t.Helper()
 	request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant, Limit: 1000}}}
-	writesOf := func(c *history.Call) []*pb.StrandedWrite {
-		return slices.DeleteFunc(slices.Clone(c.Response.GetListStranded().GetItems()), (*pb.StrandedWrite).IsCreation)
-	}
+	writesOf := func(c *history.Call) []*pb.StrandedWrite { return c.Response.GetListStranded().GetItems() }
 	return writesOf(r.until(region, request, fmt.Sprintf("has %d stranded writes of %s", writes, tenant), func(c *history.Call) bool {
 		return c.OK() && len(writesOf(c)) == writes
 	}))

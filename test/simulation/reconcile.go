@@ -13,7 +13,7 @@ const mostReplays = 20
 // reconcile replays, without force, the open items whose records hold the documents that they found.
 // Only those can undo a later write unnoticed, and the buyers' few replays seldom hit on one.
 func (r *run) reconcile() {
-	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN, Limit: 1000}
+	list := &pb.ListStrandedRequest{State: pb.StrandedState_STRANDED_STATE_OPEN, Kind: pb.KindAny, Limit: 1000}
 	items := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}).Response.GetListStranded().GetItems()
 	items = slices.DeleteFunc(items, func(item *pb.StrandedWrite) bool {
 		return slices.ContainsFunc(item.Ops, func(op *pb.StrandedOp) bool { return !bytes.Equal(op.Before, op.Current) })

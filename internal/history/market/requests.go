@@ -29,7 +29,7 @@ func (m *Market) Next(region pb.Region) *pb.Request {
 	case n < 975 && len(m.tenants) < mostTenants:
 		return m.open(region)
 	case n < 985 && m.Reconcile:
-		list := &pb.ListStrandedRequest{Tenant: m.tenants[m.skewed(len(m.tenants))].name, Limit: 50}
+		list := &pb.ListStrandedRequest{Tenant: m.tenants[m.skewed(len(m.tenants))].name, Kind: pb.KindAny, Limit: 50}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: list}}
 	}
 	return &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}

@@ -92,7 +92,7 @@ func routeOf(request *pb.Request) *route {
 		return r
 	case *pb.Request_ListStranded:
 		l := body.ListStranded
-		return get("/stranded", "list_stranded").with("tenant", l.Tenant).page(l.Cursor, l.Limit)
+		return get("/stranded", "list_stranded").with("tenant", l.Tenant).with("kind", l.Kind).page(l.Cursor, l.Limit)
 	case *pb.Request_Resolve:
 		if body.Resolve.Discard {
 			return post("/stranded/"+url.PathEscape(body.Resolve.Id)+"/discard", "resolved", object{})
