@@ -67,6 +67,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Checking a history](checking-histories.md): judging answers when writes can be taken back
 - [Checking every answer](checking-every-answer.md): the load generator's oracle, at 325,000 a second
 - [What the models found](what-the-models-found.md): seven small models, and a mutant for each rule
+- [Reads between rivals](reads-between-rivals.md): when one region may answer for the other
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed

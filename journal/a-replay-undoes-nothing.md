@@ -70,3 +70,16 @@ so the writes wait for an operator. The replaying region owns the tenant whateve
 A thousand small stranded operations, and then a megabyte under each key, made one item of a gigabyte. An item now leaves out `current`, and then `before`, past 8 MiB, and
 says so. We kept the stranded documents themselves, since an export is their only copy outside the cluster. A page ends at 64 MiB *read*, as an item can read much and show little, and a bulk replay asks for
 answers without documents, as it has 256 under way. With that item on `homeport local --memory 512MiB`, listing and exporting took 0.04 s each, and no node passed 122 MiB. The documents there compressed well.
+
+## Two branches filed as one
+
+In seed 4003458 an item said `earlier` where it should have said `written`. We suspected the watch's periods, and they were right. West had undone its writes for one takeover,
+taken over in turn before they crossed the link, written again, and then been re-seeded. The salvage filed all of that under the last term, so it looked like one branch,
+and a retry of an undone write passed for what the later ones built on. With a delete in that place the item had no conflict at all, as `TestASalvageKeepsTwoBranchesApart` shows.
+A salvage now keeps the term that first stranded an entry, as a rejoin always did.
+
+## Programs that know only of writes
+
+Listing creations among the writes broke the audit as it was at `aaf5576`, which takes every item for a write and compares their number with `stranded_writes`. So a listing has
+creations only if `kind` asks for them, and the status counts them apart. We again considered letting a write's replay create its tenant, and did not: a replay that was then refused
+would have changed something, and an item's `conflict` would no longer say what a replay does. Such a program gets `tenant_not_found`, as it always has, and the detail names the creation.
