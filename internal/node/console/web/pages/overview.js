@@ -53,8 +53,8 @@ function judge(cluster, concerns) {
   if (returning) return ['warn', `${title(returning.region)} is catching up`, `${timeLeft(bound(returning.link.catch_up_seconds))} Until then ${title(other(returning.region))} answers its reads.`];
   if (lag >= steadyLagSeconds) return ['warn', `Replication is ${behind(lag)}`, 'A failover now would strand what has not crossed the link.'];
   if (status.losses_open > 0) return ['bad', 'Acknowledged writes may have been lost', 'A region came back on disks that were old, or could not be proved current.', 'losses'];
-  if (status.stranded_open > 0) return ['warn', `${status.stranded_complete ? '' : 'At least '}${plural(status.stranded_open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];
-  if (status.creations_open > 0) return ['warn', `${plural(status.creations_open, 'stranded tenant awaits', 'stranded tenants await')} a decision`, 'Nothing is created again until you say so.', 'ledger'];
+  const open = status.stranded_open + status.creations_open;
+  if (open > 0) return ['warn', `${status.stranded_complete ? '' : 'At least '}${plural(open, 'stranded write awaits', 'stranded writes await')} a decision`, 'Nothing is replayed or discarded until you say so.', 'ledger'];
   if (away) return ['warn', `${plural(away.tenants_away, 'tenant is', 'tenants are')} away from home`, `${title(away.region)} serves them until you fail back.`, 'ownership'];
   if (!far.status.fresh) return [far.status.problem ? 'warn' : '', `${here} is serving`, `The link is up, but ${there} has not given its status.`];
   if (concerns.length) return ['warn', 'Both regions are serving', 'But some things need attention.'];
