@@ -13,6 +13,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/admission"
 	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/failover"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
@@ -34,6 +35,7 @@ const (
 type Config struct {
 	FS          vfs.FS
 	Dir         string
+	OpenEngine  engine.Opener
 	Cluster     string
 	MemoryBytes int64
 	CacheBytes  int64
@@ -84,7 +86,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
-		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark,
+		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, OpenEngine: c.OpenEngine,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -110,7 +110,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
 	}
 	return core.Start(p, core.Config{
-		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, Watermark: watermark,
+		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, Watermark: watermark, OpenEngine: engines[c.Store],
 		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,

@@ -16,7 +16,7 @@ import (
 
 // A package may import the rows below its own, and those of its subfolders that are in no row. Tests are exempt.
 var rows = [][]string{
-	{"cmd"},
+	{"cmd", "core/engine/enginetest"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
 	{"history", "operate/snapshot"},
 	{"local", "node"},
@@ -33,12 +33,15 @@ var rows = [][]string{
 	{"core/packing", "core/call", "core/admission"},
 	{"core/quota"},
 	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
-	{"proto"},
+	{"core/engine", "proto"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a
 // simulated run can be replayed.
 func inCore(part string) bool {
+	if part == "core/engine/enginetest" {
+		return false // only tests import it
+	}
 	return part == "core" || strings.HasPrefix(part, "core/") || part == "machine" || part == "codec"
 }
 

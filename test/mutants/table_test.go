@@ -37,7 +37,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a full disk for a damaged one",
-		[]edit{{"replica/erase.go", "pebble.IsCorruptionError(err) }", "pebble.IsCorruptionError(err) || noRoom(err) }"}},
+		[]edit{{"replica/erase.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
 		catcher{"internal/core/replica", "TestAFullDiskLosesNothing"},
 	},
 	{

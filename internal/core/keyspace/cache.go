@@ -18,7 +18,7 @@ const (
 )
 
 // cache holds a node's most read values. A hit costs two or three misses of the processor's cache, where
-// Pebble's own lookup costs dozens. It holds no pointers for the collector to follow.
+// the engine's own lookup costs dozens. It holds no pointers for the collector to follow.
 //
 // It is exact, not merely recent; see cached.go.
 type cache struct{ stripes [stripes]stripe }

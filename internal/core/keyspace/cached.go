@@ -17,7 +17,7 @@ func (s *Space) caches(key []byte) bool { return s.cached.around(key) != nil }
 // getBeneath gets a key that no sealed layer had when this one was open.
 func (s *Space) getBeneath(open *layer, key []byte) ([]byte, error) {
 	if !s.caches(key) {
-		return getSaved(s.store.db, key)
+		return s.saved.Get(key, nil)
 	}
 	spot := s.store.cache.open(open.realm, key)
 	value := spot.get()
@@ -25,7 +25,7 @@ func (s *Space) getBeneath(open *layer, key []byte) ([]byte, error) {
 	if value != nil {
 		return value, nil
 	}
-	value, err := getSaved(s.store.db, key)
+	value, err := s.saved.Get(key, nil)
 	if value != nil {
 		spot = s.store.cache.open(open.realm, key)
 		defer spot.close()

@@ -13,12 +13,19 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/core/engine/lsm"
 )
 
-var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+// Every key of these tests starts with "ke".
+var (
+	id         = engine.SpaceOf([]byte("ke"))
+	everything = id.Span()
+)
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -28,21 +35,13 @@ func must(t testing.TB, err error) {
 }
 
 func openSpace(t testing.TB, fs vfs.FS) *Space {
-	options := &pebble.Options{FS: fs, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: silent{pebble.DefaultLogger}}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.EnsureDefaults()
-	db, err := pebble.Open("store", options)
+	e, err := enginetest.Open(t, lsm.Open, fs, "data")
 	must(t, err)
-	t.Cleanup(func() { must(t, db.Close()) })
-	must(t, fs.MkdirAll("incoming", 0o700))
-	s := NewStore(db, options, "incoming", 1<<20, 1).Space(everything)
-	s.Cache([]byte("keyb"), []byte("o"))
+	t.Cleanup(func() { must(t, e.Close()) })
+	s := NewStore(e, 1<<20, 1).Space(id)
+	s.Cache([]byte("keyb"), everything.End)
 	return s
 }
-
-type silent struct{ pebble.Logger }
-
-func (silent) Infof(string, ...any) {}
 
 // model is what a reader should see.
 type model map[string]string
@@ -81,7 +80,7 @@ func (r *trial) key() []byte { return fmt.Appendf(nil, "key%c%d", 'a'+r.IntN(3),
 func (r *trial) value() string {
 	size := []int{0, 1, 1, 1, 1, 1, 5, 50, 500, 20_000}[r.IntN(10)]
 	if r.IntN(300) == 0 {
-		size = largeLayerBytes / 8
+		size = 1 << 17
 	}
 	return strings.Repeat(fmt.Sprintf("%08x", r.Uint32()), size)
 }
@@ -108,16 +107,16 @@ func (r *trial) write() {
 }
 
 func (r *trial) replace() {
-	var with *Tables
+	var with engine.Builder
 	if r.written = (model{}); r.IntN(2) == 0 {
 		key, value := r.key(), r.value()
-		with, r.written[string(key)] = r.space.store.NewTables(), value
+		with, r.written[string(key)] = r.space.NewBuilder(), value
 		with.Set(key, []byte(value))
 		must(r, with.Finish())
 	}
 	must(r, r.space.Replace(with))
 	r.committed, r.sealed, r.saved = maps.Clone(r.written), maps.Clone(r.written), maps.Clone(r.written)
-	r.snap() // an older one would lose what Pebble had
+	r.snap() // an older one would lose what was saved
 }
 
 func (r *trial) snap() {
@@ -186,10 +185,10 @@ func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
 	}
 }
 
-// Each batch moves a log of eight entries on by one, and sets "n" to the newest. So a scan can tell a mixture of moments.
+// Each batch moves a log of eight entries on by one, and sets "ken" to the newest. So a scan can tell a mixture of moments.
 func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 	s := openSpace(t, vfs.NewMem())
-	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("log"), n) }
+	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
 	var reached atomic.Uint64
 	read := func() {
 		least, seen := reached.Load(), [][]byte{}
@@ -215,7 +214,7 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 		b := s.Batch()
 		b.Set(entry(n+8), entry(n))
 		b.DeleteRange(entry(0), entry(n+1))
-		b.Set([]byte("n"), entry(n))
+		b.Set([]byte("ken"), entry(n))
 		b.Commit()
 		reached.Store(n)
 		if read(); n%10 == 0 {
@@ -252,39 +251,18 @@ func TestASlowReaderDoesNotCacheWhatHasBeenReplaced(t *testing.T) {
 		must(t, s.Save())
 	}
 	s.cached = nil
-	save('o', "m1", "m2", "m3")
-	s.Cache([]byte("m"), []byte("n"))
+	save('o', "kem1", "kem2", "kem3")
+	s.Cache([]byte("kem"), []byte("ken"))
 
 	var reader sync.WaitGroup
 	h.hold.Store(true)
-	reader.Go(func() { _, _ = s.Get([]byte("m2")) })
+	reader.Go(func() { _, _ = s.Get([]byte("kem2")) })
 	<-h.waiting
-	save('n', "m0", "m2", "m4") // all around it, so that Pebble need not look into the old table
+	save('n', "kem0", "kem2", "kem4") // all around it, so that Pebble need not look into the old table
 	close(h.resume)
 	reader.Wait()
-	if value, err := s.Get([]byte("m2")); err != nil || value[0] != 'n' {
+	if value, err := s.Get([]byte("kem2")); err != nil || value[0] != 'n' {
 		t.Fatalf("got %.1q (%v), want the new value", value, err)
-	}
-}
-
-func TestWhatIsAddedToALogIsNeverCompacted(t *testing.T) {
-	s := openSpace(t, vfs.NewMem())
-	const rounds, entries = 3, 300
-	entry := func(n int) []byte { return binary.BigEndian.AppendUint32([]byte("log:"), uint32(n)) }
-	for round := range rounds {
-		b := s.Batch()
-		b.Set([]byte("head"), entry(round))
-		b.DeleteRange(entry(0), entry(round))
-		for i := range entries {
-			b.Set(entry(round*entries+i), make([]byte, 4<<10))
-		}
-		b.Set([]byte("tail"), entry(round))
-		b.Commit()
-		s.Seal()
-		must(t, s.Save())
-	}
-	if last := s.store.Metrics().Levels[6]; last.TableBytesIngested < rounds*entries<<12 {
-		t.Fatalf("only %d bytes went straight to the last level", last.TableBytesIngested)
 	}
 }
 
@@ -293,7 +271,8 @@ func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 	const keys, batches, dropEvery = 400, 2000, 500
 	s := openSpace(t, vfs.NewMem())
 	s.store.cache = newCache(0)
-	key := func(k int) []byte { return fmt.Append(nil, "m", k) }
+	s.Cache([]byte("kem"), []byte("ken"))
+	key := func(k int) []byte { return fmt.Append(nil, "kem", k) }
 	value := func(n uint64, k int) []byte {
 		return append(binary.BigEndian.AppendUint64(nil, n), bytes.Repeat(key(k), 40)...)
 	}
@@ -322,7 +301,7 @@ func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 	for n := begun.Add(1); n <= batches; n = begun.Add(1) {
 		b, changed := s.Batch(), rand.Perm(keys)
 		if n%dropEvery == 0 {
-			b.DeleteRange([]byte("m"), []byte("n"))
+			b.DeleteRange([]byte("kem"), []byte("ken"))
 		} else {
 			changed = changed[:4]
 			for _, k := range changed {
@@ -343,7 +322,7 @@ func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 }
 
 func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
-	s, key := openSpace(t, vfs.NewMem()), []byte("m1")
+	s, key := openSpace(t, vfs.NewMem()), []byte("kem1")
 	set := func(value string) {
 		s.Batch().Set(key, []byte(value))
 		s.Batch().Commit()
@@ -357,7 +336,7 @@ func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
 	s.cached = nil
 	set("old")
 	must(t, s.Save())
-	s.Cache([]byte("m"), []byte("n"))
+	s.Cache([]byte("kem"), []byte("ken"))
 
 	late := s.Preload([][]byte{key})
 	set("new")
@@ -366,7 +345,7 @@ func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
 	}
 	s.cached = nil
 	must(t, s.Save())
-	s.Cache([]byte("m"), []byte("n"))
+	s.Cache([]byte("kem"), []byte("ken"))
 	if s.Preload([][]byte{key})(); cached() != "new" {
 		t.Fatalf("in time it cached %q", cached())
 	}

@@ -3,10 +3,9 @@ package keyspace
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // moment is a space's layers as they once were, newest first. They only grow, so it copies nothing.
@@ -21,8 +20,8 @@ type pinned struct {
 	mark  mark
 }
 
-// pin returns a moment, and what open makes of Pebble at that moment.
-func pin[T io.Closer](s *Space, at progress, open func() (T, error)) (moment, T, error) {
+// pin returns a moment, and what open makes of the saved keys at that moment.
+func pin[T any](s *Space, at progress, open func() (T, error), discard func(T)) (moment, T, error) {
 	for {
 		m := moment{space: s}
 		s.mu.Lock()
@@ -33,12 +32,12 @@ func pin[T io.Closer](s *Space, at progress, open func() (T, error)) (moment, T,
 
 		saved, err := open()
 
-		// Pebble may have the sealed layers or not, to the same effect. But it must not have what
+		// The engine may have the sealed layers or not, to the same effect. But it must not have what
 		// the open one has gained since, and cannot while that is still open.
 		if !m.layers[0].layer.closed.Load() || err != nil {
 			return m, saved, err
 		}
-		_ = saved.Close() // nothing was read
+		discard(saved)
 	}
 }
 
@@ -55,42 +54,38 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	m, saved, err := pin(s, at, func() (*pebble.Iterator, error) { return iterate(s.store.db, start, end) })
+	open := func() (engine.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
+	m, saved, err := pin(s, at, open, func(unread engine.Iterator) { _ = unread.Close() })
 	if err != nil {
 		return err
 	}
 	return errors.Join(m.merge(saved, start, end, visit), saved.Close())
 }
 
-func iterate(in pebble.Reader, start, end []byte) (*pebble.Iterator, error) {
-	return in.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-}
-
-// merge visits the layers' keys and Pebble's, in order.
-func (m moment) merge(saved *pebble.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
+// merge visits the layers' keys and the saved ones, in order.
+func (m moment) merge(saved engine.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
 	cursors := make([]*cursor, len(m.layers))
 	for i := range m.layers {
 		cursors[i] = m.layers[i].order.within(start, end)
 	}
-	saved.First()
-	for changed := takeLeast(cursors); ; {
-		m.skipDropped(saved)
-		if saved.Error() != nil || !saved.Valid() && changed == nil {
+	for changed, more := takeLeast(cursors), saved.First(); ; {
+		more = more && m.skipDropped(saved)
+		if !more && (changed == nil || saved.Error() != nil) {
 			return saved.Error()
 		}
-		if saved.Valid() && (changed == nil || bytes.Compare(saved.Key(), changed) < 0) {
-			if value, err := saved.ValueAndErr(); err != nil || !visit(saved.Key(), value) {
+		if more && (changed == nil || bytes.Compare(saved.Key(), changed) < 0) {
+			if value, err := saved.Value(); err != nil || !visit(saved.Key(), value) {
 				return err
 			}
-			saved.Next()
+			more = saved.Next()
 			continue
 		}
 		value, decided := m.get(changed)
 		if value != nil && !visit(changed, value) {
 			return nil
 		}
-		if decided && saved.Valid() && bytes.Equal(saved.Key(), changed) {
-			saved.Next()
+		if decided && more && bytes.Equal(saved.Key(), changed) {
+			more = saved.Next()
 		}
 		changed = takeLeast(cursors)
 	}
@@ -111,24 +106,28 @@ func takeLeast(cursors []*cursor) (least []byte) {
 	return least
 }
 
-func (m moment) skipDropped(saved *pebble.Iterator) {
-	for i := 0; i < len(m.layers) && saved.Valid(); i++ {
+// skipDropped moves on from a saved key that a layer has dropped, and reports whether there is another.
+func (m moment) skipDropped(saved engine.Iterator) bool {
+	for i := 0; i < len(m.layers); i++ {
 		if r := m.layers[i].mark.dropped.around(saved.Key()); r != nil {
-			saved.SeekGE(r.End)
+			if !saved.SeekGE(r.End) {
+				return false
+			}
 			i = -1 // it may have landed in another layer's range
 		}
 	}
+	return true
 }
 
 // Snapshot is a space at one moment, for as long as it is open.
 type Snapshot struct {
 	moment moment
-	saved  *pebble.Snapshot
+	saved  engine.View
 }
 
 // Snapshot takes one, which must be closed.
 func (s *Space) Snapshot() *Snapshot {
-	m, saved, _ := pin(s, committed, func() (*pebble.Snapshot, error) { return s.store.db.NewSnapshot(), nil })
+	m, saved, _ := pin(s, committed, func() (engine.View, error) { return s.saved.View(), nil }, engine.View.Close)
 	return &Snapshot{m, saved}
 }
 
@@ -137,14 +136,14 @@ func (n *Snapshot) Get(key []byte) ([]byte, error) {
 	if value, decided := n.moment.get(key); decided {
 		return value, nil
 	}
-	return getSaved(n.saved, key)
+	return n.saved.Get(key, nil)
 }
 
 func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	saved, err := iterate(n.saved, start, end)
+	saved, err := n.saved.Iterate(engine.Range{Start: start, End: end})
 	if err != nil {
 		return err
 	}
@@ -152,4 +151,4 @@ func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) e
 }
 
 // Close releases the snapshot.
-func (n *Snapshot) Close() { _ = n.saved.Close() } // it fails only if it is closed twice
+func (n *Snapshot) Close() { n.saved.Close() }

@@ -4,15 +4,15 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // ranges are in order, and none touches the next. They are replaced, never changed. A log that is
 // trimmed again and again makes one, so there are few.
-type ranges []pebble.KeyRange
+type ranges []engine.Range
 
 // around returns the range that has a key, or nil.
-func (rs ranges) around(key []byte) *pebble.KeyRange {
+func (rs ranges) around(key []byte) *engine.Range {
 	for i := range rs {
 		if bytes.Compare(key, rs[i].Start) < 0 {
 			break
@@ -24,8 +24,8 @@ func (rs ranges) around(key []byte) *pebble.KeyRange {
 	return nil
 }
 
-func (rs ranges) overlap(other pebble.KeyRange) bool {
-	return slices.ContainsFunc(rs, func(r pebble.KeyRange) bool { return r.OverlapsKeyRange(bytes.Compare, other) })
+func (rs ranges) overlap(other engine.Range) bool {
+	return slices.ContainsFunc(rs, other.Overlaps)
 }
 
 func (rs ranges) with(start, end []byte) ranges {

@@ -1,10 +1,9 @@
 package keyspace
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // Unsealed returns about how many bytes of memory the changes since the last Seal take.
@@ -39,11 +38,7 @@ func (s *Space) Save() error {
 		s.mu.Lock()
 		order := l.order
 		s.mu.Unlock()
-		t := s.store.newTables(pacedWrites)
-		if err := s.write(l, order.all(), t); err != nil {
-			return errors.Join(err, t.Remove())
-		}
-		if err := s.store.db.Ingest(context.Background(), t.paths); err != nil {
+		if err := s.saved.Save(s.changes(l, order.all())); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -58,35 +53,28 @@ func (s *Space) dropOldest() {
 	s.layers = slices.Delete(s.layers, 0, 1)
 }
 
-// write writes a sealed layer. An ingested range deletion spares the keys that are ingested with it.
-func (s *Space) write(l *layer, keys []ref, t *Tables) error {
-	w := sectioner{Tables: t, cuts: l.committed.size >= largeLayerBytes}
-	dropped := l.committed.dropped
-	for len(keys)+len(dropped) > 0 && t.err == nil {
-		if len(keys) == 0 || len(dropped) > 0 && bytes.Compare(dropped[0].Start, l.keys.bytes(keys[0])) <= 0 {
-			w.deleteRange(dropped[0].Start, dropped[0].End)
-			dropped = dropped[1:]
-		} else {
-			key, value := l.keys.bytes(keys[0]), l.values.bytes(l.keys.link(keys[0]))
-			w.put(key, value)
-			s.recache(l, key, value)
-			keys = keys[1:]
+// changes describes a sealed layer. The cache is brought up to date as the engine goes through it, at the engine's pace.
+func (s *Space) changes(l *layer, keys []ref) engine.Changes {
+	pairs := func(yield func(key, value []byte) bool) {
+		for _, k := range keys {
+			key, value := l.keys.bytes(k), l.values.bytes(l.keys.link(k))
+			if s.recache(l, key, value); !yield(key, value) {
+				return
+			}
 		}
 	}
-	return t.Finish()
+	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Count: len(keys), Bytes: l.committed.size}
 }
 
-// Replace swaps the space's keys for those of some finished tables, or for none, atomically and durably.
+// NewBuilder begins contents for Replace.
+func (s *Space) NewBuilder() engine.Builder { return s.saved.NewBuilder() }
+
+// Replace swaps the space's keys for those of a finished builder, or for none, atomically and durably.
 // It blocks. Nothing may write meanwhile, and what is read meanwhile may be a mixture.
-func (s *Space) Replace(with *Tables) (err error) {
+func (s *Space) Replace(with engine.Builder) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if with == nil {
-		err = s.store.db.Excise(context.Background(), s.span)
-	} else {
-		_, err = s.store.db.IngestAndExcise(context.Background(), with.paths, nil, nil, s.span)
-	}
-	if err != nil {
+	if err := s.saved.Replace(with); err != nil {
 		return err
 	}
 	s.mu.Lock()

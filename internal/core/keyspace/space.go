@@ -2,11 +2,10 @@ package keyspace
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // Reader is a Space, a Batch or a Snapshot.
@@ -18,16 +17,16 @@ type Reader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 }
 
-// Space is one copy's span of a store. It has one writer, and is read from any goroutine.
+// Space is one copy's part of a store. It has one writer, and is read from any goroutine.
 type Space struct {
 	store  *Store
-	span   pebble.KeyRange
+	saved  engine.Space
 	cached ranges
 
-	// mu is held only for work in memory, never while Pebble is called.
+	// mu is held only for work in memory, never while the engine is called.
 	mu     sync.Mutex
 	layers []*layer // oldest first; all but the last are sealed
-	// saving is held while the span is changed in Pebble.
+	// saving is held while the saved keys are changed.
 	saving sync.Mutex
 }
 
@@ -49,7 +48,7 @@ func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 	return s.scan(committed, start, end, visit)
 }
 
-// get may find in Pebble a value that was set after it looked at the layers. That is no less true.
+// get may find in the engine a value that was set after it looked at the layers. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
 	value, open := s.getUnsaved(at, key)
 	if open == nil {
@@ -68,16 +67,6 @@ func (s *Space) getUnsaved(at progress, key []byte) (value []byte, open *layer) 
 		}
 	}
 	return nil, s.open()
-}
-
-func getSaved(from pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := from.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return orEmpty(bytes.Clone(value)), closer.Close()
 }
 
 func orEmpty(value []byte) []byte {

@@ -3,31 +3,28 @@ package keyspace
 import (
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
-// Store is the database that a node's spaces share. Its methods are safe from any goroutine.
+// Store is what a node's spaces share. Its methods are safe from any goroutine.
 type Store struct {
-	db      *pebble.DB
-	options *pebble.Options
-	folder  string
-	seed    uint64
-	cache   *cache
+	engine engine.Engine
+	seed   uint64
+	cache  *cache
 
 	realms  atomic.Uint64
-	tables  atomic.Uint64
 	unsaved atomic.Int64
 }
 
-// NewStore takes an open database that nothing else writes, and an empty folder beside it for tables
-// on their way in. The seed is random, so that nobody can choose keys whose hashes collide.
-func NewStore(db *pebble.DB, options *pebble.Options, folder string, cacheBytes int64, seed uint64) *Store {
-	return &Store{db: db, options: options, folder: folder, seed: seed, cache: newCache(cacheBytes)}
+// NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
+// choose keys whose hashes collide.
+func NewStore(e engine.Engine, cacheBytes int64, seed uint64) *Store {
+	return &Store{engine: e, seed: seed, cache: newCache(cacheBytes)}
 }
 
-// Space returns the space of a span, which no other that is in use may overlap.
-func (s *Store) Space(span pebble.KeyRange) *Space {
-	return &Space{store: s, span: span, layers: []*layer{s.newLayer(s.newRealm(), 0)}}
+// Space returns a space, of which no other with this ID may be in use.
+func (s *Store) Space(id engine.SpaceID) *Space {
+	return &Space{store: s, saved: s.engine.Space(id), layers: []*layer{s.newLayer(s.newRealm(), 0)}}
 }
 
 func (s *Store) newRealm() realm { return realm(s.realms.Add(1)) }
@@ -36,8 +33,8 @@ func (s *Store) newLayer(in realm, keys int) *layer {
 	return &layer{index: newIndex(keys), seed: s.seed, realm: in}
 }
 
-// Metrics are Pebble's.
-func (s *Store) Metrics() *pebble.Metrics { return s.db.Metrics() }
+// Engine returns what lies beneath the layers.
+func (s *Store) Engine() engine.Engine { return s.engine }
 
 // Unsaved returns about how many bytes of memory all the spaces' layers take.
 func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }

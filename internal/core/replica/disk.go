@@ -59,13 +59,13 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 	if h.store, err = openStore(h.m, f, h.config); err != nil {
 		return nil, err
 	}
-	states, err := h.store.appliedStates()
+	states, err := appliedStates(h.store.Engine())
 	if err != nil {
-		return nil, errors.Join(err, h.store.db.Close())
+		return nil, errors.Join(err, h.store.Engine().Close())
 	}
 	var logs map[GroupID]*raftLog
 	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log()); err != nil {
-		return nil, errors.Join(err, h.store.db.Close())
+		return nil, errors.Join(err, h.store.Engine().Close())
 	}
 	return h.pair(logs, states), nil
 }
@@ -88,5 +88,5 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 }
 
 func (h *Host) closeDisk() error {
-	return errors.Join(h.logs.close(), h.store.db.Close(), h.folder.close())
+	return errors.Join(h.logs.close(), h.store.Engine().Close(), h.folder.close())
 }

@@ -209,23 +209,3 @@ func TestAStuckGroupDoesNotHoldTheLogBack(t *testing.T) {
 		t.Fatalf("the stuck group's log ends at %v, want %v", got, last)
 	}
 }
-
-func TestAStaircaseOfTablesIsNoStrain(t *testing.T) {
-	c := running(t, 1, 1)
-	store := c.node("a").host.store
-	space := store.Space(GroupID(9).span())
-	for step := range byte(2 * strainedSublevels) {
-		b := space.Batch()
-		b.Set(append(GroupID(9).Prefix(), step), nil)
-		b.Set(append(GroupID(9).Prefix(), step+1), nil)
-		b.Commit()
-		space.Seal()
-		if err := space.Save(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.Run(2 * time.Second)
-	if p, steps := c.node("a").host.Pressure(), store.Metrics().Levels[0].Sublevels; steps < strainedSublevels || p.Strained || p.Debt > 0 {
-		t.Fatalf("with %d sublevels, two deep: %+v", steps, p)
-	}
-}

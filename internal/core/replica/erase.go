@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
-var errDamaged = errors.New("damaged data")
-
-func isDamage(err error) bool { return errors.Is(err, errDamaged) || pebble.IsCorruptionError(err) }
+func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
 
 // survives reports whether err is nil. Damage costs the copy, which the others will send again.
 // Any other error ends the process.
@@ -27,11 +24,10 @@ func (g *Group) survives(err error, doing string) bool {
 // eraseDamaged erases every copy with keys in a file that failed its checksum. That drops the file
 // without reading it. Until then, reads of the damaged part fail.
 func (h *Host) eraseDamaged() {
-	for _, file := range h.store.takeDamage() {
-		h.m.Log().Error("a file of the store is damaged", "file", file.Path, "error", file.Details)
+	for _, damage := range h.store.Engine().TakeDamage() {
+		h.m.Log().Error("a file of the store is damaged", "file", damage.File, "error", damage.Err)
 		for _, g := range h.sorted {
-			span := g.id.span()
-			if bytes.Compare(span.Start, file.Bounds.End.Key) <= 0 && bytes.Compare(file.Bounds.Start, span.End) < 0 {
+			if damage.Keys.Overlaps(g.id.space().Span()) {
 				g.erase("it is damaged")
 			}
 		}

@@ -69,7 +69,7 @@ func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
 func (h *Host) openGroup(c storedCopy) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
-	g.keys, g.sealed = h.store.Space(g.id.span()), checkpoint{g.applied.Index, h.now}
+	g.keys, g.sealed = h.store.Space(g.id.space()), checkpoint{g.applied.Index, h.now}
 	g.suspect()
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)

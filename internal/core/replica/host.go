@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -22,7 +24,9 @@ type Config struct {
 	Cluster string
 	// Shards is only kept with the folder, so that a node cannot come back with another count.
 	Shards int
-	// MemoryBytes is for Pebble's blocks and unsaved changes. The log's length is in proportion to it.
+	// OpenEngine, if set, takes the place of the usual engine.
+	OpenEngine engine.Opener
+	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
 	MemoryBytes int64
 	// CacheBytes is for the values that state machines ask to have cached.
 	CacheBytes      int64
@@ -42,7 +46,7 @@ type Host struct {
 
 	folder     *folder
 	reserve    *reserve
-	store      *store
+	store      *keyspace.Store
 	logs       *logStore
 	syncer     syncer
 	watermark  watermark

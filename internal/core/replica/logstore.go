@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 )
 
@@ -159,7 +160,7 @@ func (s *logStore) readEntry(at location) (*raftpb.Entry, error) {
 	if e := d.entry(d.number()); !d.bad {
 		return e, nil
 	}
-	return nil, fmt.Errorf("%w: %s at byte %d", errDamaged, s.path(at.segment), at.offset)
+	return nil, fmt.Errorf("%w: %s at byte %d", engine.ErrDamaged, s.path(at.segment), at.offset)
 }
 
 // seal returns the work that makes all that has been appended durable, and what to do on the loop

@@ -1,6 +1,10 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"tidewell.dev/homeport/internal/core/engine"
+)
 
 // Pressure is how the node's disk is coping.
 type Pressure struct {
@@ -18,19 +22,15 @@ type Pressure struct {
 	DiskFree, DiskTotal uint64
 }
 
-// How many files may overlap at the store's top level. Each costs a read one more filter to look in,
-// and spares a rewrite of the level beneath.
-const (
-	usualSublevels    = 6  // before they are compacted
-	strainedSublevels = 16 // before the store counts as being behind
-)
+// greatestDebt is what checkpoints add to the debt when they are as far behind as can be.
+const greatestDebt = 16
 
 // Pressure is at most about a second old. Safe from any goroutine.
 func (h *Host) Pressure() Pressure {
 	p := *h.pressure.Load()
 	// Memory fills too fast to be looked at once a second. At twice its share, checkpoints are as far behind as can be.
 	share := unsavedShare(h.config.MemoryBytes)
-	p.Debt += max(0, h.store.Unsaved()-share) * strainedSublevels / share
+	p.Debt += max(0, h.store.Unsaved()-share) * greatestDebt / share
 	return p
 }
 
@@ -44,9 +44,8 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	was := p
 	h.offLoop(func() error {
-		sublevels := h.store.depth()
-		p.Strained = sublevels >= strainedSublevels
-		p.Debt = max(0, sublevels-usualSublevels)
+		p.Debt = h.store.Engine().Stats().Debt
+		p.Strained = p.Debt >= engine.StrainedDebt
 		return h.tendRoom(&p)
 	}, func(err error) {
 		if err != nil {

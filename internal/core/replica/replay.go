@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
@@ -94,7 +95,7 @@ func (r *replay) readSegment(number uint32) (follows bool, err error) {
 	for body := openRecord(data, seg.seedAt(0)); body != nil; body = openRecord(data[seg.size:], salt) {
 		at := location{number, seg.size, uint32(recordHeader + len(body))}
 		if !r.apply(body, at) {
-			return false, fmt.Errorf("%w: %s has a record at byte %d that makes no sense", errDamaged, s.path(number), at.offset)
+			return false, fmt.Errorf("%w: %s has a record at byte %d that makes no sense", engine.ErrDamaged, s.path(number), at.offset)
 		}
 		seg.size += at.size
 	}

@@ -12,13 +12,8 @@ func TestAGroupMovesToOtherNodes(t *testing.T) {
 		c.write(50)
 		c.settle()
 	}
-	it, err := c.node("a").host.store.db.NewIter(nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer it.Close()
-	if it.First() {
-		t.Fatalf("the node that it left still has the key %q", it.Key())
+	if spaces, err := c.node("a").host.store.Engine().Spaces(); err != nil || len(spaces) > 0 {
+		t.Fatalf("the node that it left still has keys of %v (%v)", spaces, err)
 	}
 }
 

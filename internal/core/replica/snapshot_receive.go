@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -12,13 +12,13 @@ import (
 // strainedRest holds a transfer back, after each chunk, while compaction is behind.
 const strainedRest = 100 * time.Millisecond
 
-// incoming is a snapshot being written to tables beside the store. The copy goes on as it was until
-// the last chunk; then the tables replace its span of the store in one step.
+// incoming is a snapshot being written beside the store. The copy goes on as it was until
+// the last chunk; then the snapshot replaces its space of the store in one step.
 type incoming struct {
 	id       uint64
 	from     *peer
 	offer    *replicapb.Offer
-	tables   *keyspace.Tables
+	builder  engine.Builder
 	chunks   uint64
 	deadline ticks
 	writing  bool // off the loop
@@ -86,7 +86,7 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 		} else {
 			h.receiving++
 			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
-			g.incoming.tables = h.store.NewTables()
+			g.incoming.builder = g.keys.NewBuilder()
 			g.wake()
 		}
 	}
@@ -106,7 +106,7 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 		in.writing = false
 		switch {
 		case g.incoming != in:
-			h.discard(in.tables)
+			h.discard(in.builder)
 		case err != nil:
 			g.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
 			g.abortIncoming()
@@ -137,11 +137,11 @@ func (g *Group) install(in *incoming) {
 	}
 	g.installing, g.incoming = true, nil
 	g.publish()
-	h.offLoop(func() error { return g.keys.Replace(in.tables) }, func(err error) {
+	h.offLoop(func() error { return g.keys.Replace(in.builder) }, func(err error) {
 		h.receiving--
 		g.installing = false
 		if !g.survives(err, "installing a snapshot") {
-			h.discard(in.tables)
+			h.discard(in.builder)
 			return
 		}
 		g.applied, g.sealed = in.offer.Applied, checkpoint{in.offer.Applied.Index, h.now}
@@ -175,12 +175,12 @@ func (g *Group) abortIncoming() {
 	g.incoming = nil
 	g.host.receiving--
 	if !in.writing {
-		g.host.discard(in.tables)
+		g.host.discard(in.builder)
 	}
 }
 
-func (h *Host) discard(t *keyspace.Tables) {
-	h.offLoop(t.Remove, func(err error) {
+func (h *Host) discard(b engine.Builder) {
+	h.offLoop(b.Discard, func(err error) {
 		if err != nil {
 			h.m.Log().Warn("could not remove an unfinished snapshot; the next start will", "error", err)
 		}

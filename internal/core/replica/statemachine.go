@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
 )
 
@@ -18,11 +17,11 @@ func (id GroupID) Prefix() []byte {
 // prefixEnd returns the first key after those that start with Prefix.
 func (id GroupID) prefixEnd() []byte { return id.key('s' + 1) }
 
-// appliedKey holds how far the state machine has come. It lies next to the state, so that one span
+// appliedKey holds how far the state machine has come. It lies next to the state, so that one space
 // of the store is a whole copy, to be replaced or dropped in one step.
 func (id GroupID) appliedKey() []byte { return id.key('a') }
 
-func (id GroupID) span() pebble.KeyRange { return pebble.KeyRange{Start: id.key(0), End: id.key(0xff)} }
+func (id GroupID) space() engine.SpaceID { return engine.SpaceID(id) }
 
 func (id GroupID) key(kind byte) []byte { return []byte{byte(id >> 8), byte(id), kind} }
 

@@ -23,7 +23,7 @@ func (in *incoming) write(id GroupID, chunk *replicapb.Chunk) error {
 		return err
 	}
 	if chunk.Sequence == 1 {
-		in.tables.Set(id.appliedKey(), codec.Encode(in.offer.Applied))
+		in.builder.Set(id.appliedKey(), codec.Encode(in.offer.Applied))
 	}
 	prefix := id.Prefix()
 	for d := (decoder{rest: pairs}); len(d.rest) > 0; {
@@ -31,10 +31,10 @@ func (in *incoming) write(id GroupID, chunk *replicapb.Chunk) error {
 		if d.bad || !bytes.HasPrefix(key, prefix) {
 			return errBadChunk
 		}
-		in.tables.Set(key, value)
+		in.builder.Set(key, value)
 	}
 	if chunk.Last {
-		return in.tables.Finish()
+		return in.builder.Finish()
 	}
-	return in.tables.Pause()
+	return in.builder.Pause()
 }

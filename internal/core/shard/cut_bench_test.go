@@ -221,7 +221,7 @@ func (n *node) tick(delivered func(int, *Shard) uint64) {
 		n.propose(i, s.Tick(&shardpb.Tick{Term: s.Account().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
 	}
 	n.step()
-	for m := n.store.Metrics(); m.Compact.NumInProgress > 0; m = n.store.Metrics() {
+	for n.store.Engine().Stats().Busy {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -276,10 +276,7 @@ func (n *node) costs() (cpu time.Duration, written uint64) {
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		n.b.Fatal(err)
 	}
-	for _, l := range n.store.Metrics().Levels {
-		written += l.TableBytesIngested + l.TableBytesCompacted
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), written
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), n.store.Engine().Stats().WrittenBytes
 }
 
 func (n *node) diskUsed() (size int64) {

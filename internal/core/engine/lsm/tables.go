@@ -1,4 +1,4 @@
-package keyspace
+package lsm
 
 import (
 	"cmp"
@@ -16,32 +16,23 @@ const (
 	pacedWrites vfs.DiskWriteCategory = "checkpoint"
 )
 
-// Tables writes keys, given in order, into files that Pebble can ingest. It keeps the first error.
-// Its methods block.
-type Tables struct {
-	store    *Store
+// tables is an engine.Builder of files that Pebble can ingest.
+type tables struct {
+	store    *store
 	category vfs.DiskWriteCategory
 	paths    []string
 	writer   *sstable.Writer
 	err      error
 }
 
-// NewTables returns tables for Replace.
-func (s *Store) NewTables() *Tables { return s.newTables(vfs.WriteCategoryUnspecified) }
-
-func (s *Store) newTables(category vfs.DiskWriteCategory) *Tables {
-	return &Tables{store: s, category: category}
-}
-
-// Set adds a key.
-func (t *Tables) Set(key, value []byte) {
+func (t *tables) Set(key, value []byte) {
 	if table := t.table(); table != nil {
 		t.err = table.Set(key, value)
 	}
 }
 
-// Pause returns the first error so far, and ends the table if it is large enough.
-func (t *Tables) Pause() error {
+// Pause ends the table if it is large enough.
+func (t *tables) Pause() error {
 	if t.writer != nil && t.writer.Raw().EstimatedSize() >= tableBytes {
 		t.endTable()
 	}
@@ -49,13 +40,12 @@ func (t *Tables) Pause() error {
 }
 
 // Finish ends the last table.
-func (t *Tables) Finish() error {
+func (t *tables) Finish() error {
 	t.endTable()
 	return t.err
 }
 
-// Remove deletes tables that will not be ingested.
-func (t *Tables) Remove() (err error) {
+func (t *tables) Discard() (err error) {
 	t.endTable() // whatever goes wrong with it no longer matters
 	for _, path := range t.paths {
 		err = errors.Join(err, t.store.options.FS.Remove(path))
@@ -64,7 +54,7 @@ func (t *Tables) Remove() (err error) {
 }
 
 // table returns the one being written, which it may begin, or nil after an error.
-func (t *Tables) table() *sstable.Writer {
+func (t *tables) table() *sstable.Writer {
 	if t.writer == nil && t.err == nil {
 		t.err = t.beginTable()
 	}
@@ -74,9 +64,9 @@ func (t *Tables) table() *sstable.Writer {
 	return t.writer
 }
 
-func (t *Tables) beginTable() error {
+func (t *tables) beginTable() error {
 	s, options := t.store, t.store.options
-	path := options.FS.PathJoin(s.folder, fmt.Sprintf("%d.sst", s.tables.Add(1)))
+	path := options.FS.PathJoin(s.scratch, fmt.Sprintf("%d.sst", s.tables.Add(1)))
 	file, err := options.FS.Create(path, t.category)
 	if err != nil {
 		return err
@@ -89,7 +79,7 @@ func (t *Tables) beginTable() error {
 	return nil
 }
 
-func (t *Tables) endTable() {
+func (t *tables) endTable() {
 	if t.writer != nil {
 		t.err, t.writer = cmp.Or(t.err, t.writer.Close()), nil
 	}

@@ -1,10 +1,12 @@
-package keyspace
+package lsm
 
 import (
 	"bytes"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // A section is the keys that start with the same few bytes. A large layer is saved as a table for
@@ -16,9 +18,9 @@ const (
 	largeLayerBytes = 1 << 20
 )
 
-// SpanPolicy has compactions end their tables with a section too. One that reached across a log
+// spanPolicy has compactions end their tables with a section too. One that reached across a log
 // would keep the log's next table from the last level.
-func SpanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+func spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	end = make([]byte, sectionBytes)
 	copy(end, first)
 	binary.BigEndian.PutUint32(end, binary.BigEndian.Uint32(end)+1)
@@ -27,17 +29,17 @@ func SpanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 
 // sectioner ends tables where sections and range deletions end.
 type sectioner struct {
-	*Tables
+	*tables
 	cuts     bool
 	section  []byte
 	dropping []byte // the end of the range deletion that the table began with
 }
 
-func (w *sectioner) deleteRange(start, end []byte) {
+func (w *sectioner) deleteRange(r engine.Range) {
 	w.cut()
-	w.dropping = end
+	w.dropping = r.End
 	if table := w.table(); table != nil {
-		w.err = table.DeleteRange(start, end)
+		w.err = table.DeleteRange(r.Start, r.End)
 	}
 }
 

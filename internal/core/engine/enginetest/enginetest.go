@@ -1,0 +1,219 @@
+// Package enginetest holds an engine to the promises of package engine, on a disk in memory.
+package enginetest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
+)
+
+const dataDir = "data"
+
+// Open opens an engine in a folder as a node would, with very little memory.
+func Open(t testing.TB, open engine.Opener, fs vfs.FS, dir string) (engine.Engine, error) {
+	c, err := prepare(t, fs, dir)
+	if err != nil {
+		return nil, err
+	}
+	c.MemoryBytes, c.UnsavedBytes = 1<<20, 64<<10
+	return open(c)
+}
+
+func prepare(t testing.TB, fs vfs.FS, dir string) (engine.Config, error) {
+	c := engine.Config{
+		FS: fs, Dir: fs.PathJoin(dir, "store"), ScratchDir: fs.PathJoin(dir, "incoming"),
+		Log: slog.New(slog.DiscardHandler), Fail: func(err error) { t.Errorf("the engine ended the process: %v", err) },
+	}
+	err := errors.Join(fs.RemoveAll(c.ScratchDir), fs.MkdirAll(c.Dir, 0o700), fs.MkdirAll(c.ScratchDir, 0o700))
+	for _, name := range []string{dir, fs.PathDir(dir)} {
+		folder, openErr := fs.OpenDir(name)
+		if openErr != nil {
+			return c, openErr
+		}
+		err = errors.Join(err, folder.Sync(), folder.Close())
+	}
+	return c, err
+}
+
+// Run runs every test of conformance.
+func Run(t *testing.T, open engine.Opener) {
+	for _, test := range []struct {
+		name  string
+		seeds uint64
+		run   func(*testing.T, engine.Opener, uint64)
+	}{
+		{"ASpaceIsAnOrderedMap", 4, orderedMap},
+		{"APowerLossLeavesEachChangeWholeOrAbsent", 3, powerLoss},
+		{"DamageNeverGivesAWrongAnswer", 40, damage},
+		{"ReadersSeeEachSaveWhole", 1, concurrentReaders},
+	} {
+		for seed := range test.seeds {
+			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) { test.run(t, open, seed) })
+		}
+	}
+}
+
+func orderedMap(t *testing.T, open engine.Opener, seed uint64) {
+	fs := vfs.NewMem()
+	r := newTrial(t, open, seed, fs)
+	for range 8 {
+		viewed := r.space()
+		view, then := r.engine.Space(viewed).View(), r.models[viewed]
+		for valid := true; valid && r.IntN(20) > 0; {
+			id := r.space()
+			next, replaces, do := r.change(id)
+			r.must(do())
+			r.models[id] = next
+			r.must(r.probe(r.engine.Space(id), id, next))
+			if valid = !replaces || id != viewed; valid {
+				r.must(r.probe(view, viewed, then))
+			}
+		}
+		view.Close()
+		unwanted, err := build(r.engine.Space(viewed), model{}.after(r.edit(viewed)))
+		r.must(errors.Join(err, unwanted.Discard()))
+		r.close()
+		r.engine = r.mustOpen(fs)
+		r.holds(r.engine, 0, nil)
+	}
+}
+
+// powerLoss copies the disk before many of the operations that change it, keeping some of what is not yet synced.
+func powerLoss(t *testing.T, open engine.Opener, seed uint64) {
+	var mu sync.Mutex
+	var images []*vfs.MemFS
+	disk, luck := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 1))
+	r := newTrial(t, open, seed, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt || luck.IntN(16) == 0) {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
+		}
+		return nil
+	})))
+	for range 12 {
+		id := r.space()
+		next, _, do := r.change(id)
+		mu.Lock()
+		images = nil
+		mu.Unlock()
+		r.must(do())
+		mu.Lock()
+		during := images
+		mu.Unlock()
+		for _, image := range during {
+			r.recovers(image, id, next)
+		}
+		r.models[id] = next
+		r.recovers(disk.CrashClone(vfs.CrashCloneCfg{}), 0, nil)
+	}
+}
+
+func (r *trial) recovers(image vfs.FS, changing engine.SpaceID, orElse model) {
+	r.Helper()
+	e := r.mustOpen(image)
+	defer e.Close()
+	r.holds(e, changing, orElse)
+}
+
+// damage flips a bit. An engine may take it for a torn write, and open as it was earlier: to Raft that is an old disk.
+func damage(t *testing.T, open engine.Opener, seed uint64) {
+	disk := vfs.NewMem()
+	r := newTrial(t, open, seed, disk)
+	histories := map[engine.SpaceID][]model{}
+	for range 10 {
+		for _, id := range spaceIDs {
+			histories[id] = append(histories[id], r.models[id])
+		}
+		r.grow(1)
+	}
+	r.close()
+	r.flipABit(disk)
+
+	var err error
+	if r.engine, err = Open(t, open, disk, dataDir); errors.Is(err, engine.ErrDamaged) {
+		return
+	}
+	r.must(err)
+	for _, id := range spaceIDs {
+		got, err := read(r.engine.Space(id), id.Span())
+		if err == nil && !slices.ContainsFunc(append(histories[id], r.models[id]), got.equal) {
+			t.Fatalf("space %d has %d keys, and never had just those", id, len(got))
+		}
+		if err == nil {
+			err = r.probe(r.engine.Space(id), id, got)
+		}
+		if errors.Is(err, engine.ErrDamaged) {
+			r.heal(id)
+		} else {
+			r.must(err)
+		}
+	}
+}
+
+func (r *trial) flipABit(disk *vfs.MemFS) {
+	names, err := disk.List(dataDir + "/store")
+	r.must(err)
+	slices.Sort(names)
+	for {
+		if data, err := disk.UnsafeGetFileDataBuffer(dataDir + "/store/" + names[r.IntN(len(names))]); err == nil && len(data) > 0 {
+			data[r.IntN(len(data))] ^= 1 << r.IntN(8)
+			return
+		}
+	}
+}
+
+func (r *trial) heal(id engine.SpaceID) {
+	if !slices.ContainsFunc(r.engine.TakeDamage(), func(d engine.Damage) bool { return d.Keys.Overlaps(id.Span()) }) {
+		r.Fatalf("a read of space %d met damage that was not reported", id)
+	}
+	space := r.engine.Space(id)
+	r.must(space.Replace(nil))
+	r.must(replace(space, r.models[id]))
+	r.must(r.probe(space, id, r.models[id]))
+}
+
+// concurrentReaders has each Save move a log on by one entry, and set two other keys to its number.
+func concurrentReaders(t *testing.T, open engine.Opener, seed uint64) {
+	const saves, entries = 150, 40
+	space := newTrial(t, open, seed, vfs.NewMem()).engine.Space(engine.SpaceOf([]byte("ke")))
+	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
+	var saved atomic.Uint64
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer saved.Store(saves)
+	for range 3 {
+		readers.Go(func() {
+			for least := saved.Load(); least < saves && !t.Failed(); least = saved.Load() {
+				m, err := read(space, engine.SpaceOf([]byte("ke")).Span())
+				if newest := string(m["kea"]); least >= entries && (err != nil || len(m) != entries+2 ||
+					newest != string(m["kez"]) || m[newest] == nil || newest < string(entry(least))) {
+					t.Errorf("after save %d a reader saw %d keys, up to %q (%v)", least, len(m), newest, err)
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for n := uint64(1); n <= saves; n++ {
+		edit := Edit{Pairs: map[string][]byte{"kea": entry(n), string(entry(n)): make([]byte, 500), "kez": entry(n)}}
+		if n > entries {
+			edit.Dropped = []engine.Range{{Start: entry(0), End: entry(n - entries + 1)}}
+		}
+		if err := space.Save(edit.Changes()); err != nil {
+			t.Fatal(err)
+		}
+		saved.Store(n)
+	}
+}

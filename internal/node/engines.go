@@ -1,0 +1,11 @@
+package node
+
+import (
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/lsm"
+)
+
+// engines are those that are being compared, by the names that Config.Store takes.
+var engines = map[string]engine.Opener{
+	"pebble": lsm.Open,
+}
