@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -71,6 +72,21 @@ func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 			c.converge()
 		})
 	}
+}
+
+func TestATenantThatArrivesAfterTheRaiseIsRaisedToo(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.cutAsTenantsAreGivenUp(west, "bolt")
+	old := c.disks(west)
+	forgotten := c.takeOverUnseen()
+	c.restartWith(west, old)
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.start(east)
+	c.epochOfAWrite(east, "acme")
+	c.heal()
+	c.demandHigherEpochs(east, forgotten)
 }
 
 func TestAForgottenTakeoverThatComesBackGivesWay(t *testing.T) {
