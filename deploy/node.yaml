@@ -26,4 +26,5 @@ certs: /etc/homeport/certs
 admin-token-file: /etc/homeport/admin.token
 log-format: json
 # manual-failover: false
+# lease: 5s # this one may differ between nodes, and be changed by a rolling restart
 # replace-after: 5m

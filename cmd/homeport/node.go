@@ -1,10 +1,13 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/directory"
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node"
 	"tidewell.dev/homeport/internal/system/memory"
@@ -43,6 +46,8 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.StringVar(&c.Witness, "witness", "", "the witness's peer address; without one, failover is by hand")
 	flags.StringVar(&c.AdminTokenFile, "admin-token-file", "", "a file with a bearer token that is always an admin's")
 	flags.BoolVar(&c.ManualFailover, "manual-failover", false, "take over the other region only on an operator's order")
+	flags.DurationVar(&c.Lease, "lease", time.Duration(lease.Default),
+		"the length of this region's lease, 2s to 5s; the region is taken over once it has been silent for a fifth longer. Nodes may differ")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter,
 		"how long a node may be away before its copies are rebuilt on others")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")

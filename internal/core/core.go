@@ -49,6 +49,7 @@ type Config struct {
 
 	Witness        string
 	ManualFailover bool
+	Lease          lease.Length
 
 	LogRetention       time.Duration
 	LogBudgetBytes     uint64
@@ -72,7 +73,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Shards: c.Shards, Founders: c.Founders, Far: c.Far, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
 		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
 	})
-	l := lease.New(m, d, lease.Config{Witness: c.Witness, ManualFailover: c.ManualFailover})
+	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {
 		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp}
@@ -149,10 +150,11 @@ func (c *Core) RemoteURLs() []string { return c.directory.Far().DirectoryURLs() 
 
 // Vitals is one node's own state, for its metrics.
 type Vitals struct {
-	Standing   lease.Standing
-	HoldsLease bool
-	Pressure   replica.Pressure
-	Copies     []replica.CopyReport
+	Standing    lease.Standing
+	HoldsLease  bool
+	LeaseLapses uint64
+	Pressure    replica.Pressure
+	Copies      []replica.CopyReport
 	// Led has the shards that this node leads.
 	Led []*pb.ShardStatus
 }
@@ -160,7 +162,7 @@ type Vitals struct {
 // Vitals runs on the loop.
 func (c *Core) Vitals() Vitals {
 	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Copies: c.host.Copies()}
-	v.HoldsLease = c.lease.Holds(v.Standing.Term)
+	v.HoldsLease, v.LeaseLapses = c.lease.Holds(v.Standing.Term), c.lease.Lapses()
 	for s := range c.router.Copies {
 		if s.Status().Leading {
 			v.Led = append(v.Led, c.router.Mirror.Report(s))

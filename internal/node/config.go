@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/system/memory"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -55,6 +56,7 @@ type Config struct {
 
 	AdminTokenFile string
 	ManualFailover bool
+	Lease          time.Duration
 	ReplaceAfter   time.Duration
 	LogRetention   time.Duration
 	LogBudget      memory.Bytes
@@ -110,6 +112,7 @@ func (c Config) check() error {
 		p.note("witness", checkAddress(c.Witness))
 	}
 	p.unless(c.AdminTokenFile != "", "admin-token-file", "name the file; `homeport certs` makes one")
+	p.note("lease", lease.Length(c.Lease).Check())
 	p.unless(c.ReplaceAfter >= time.Second, "replace-after", "%v is less than a second", c.ReplaceAfter)
 	p.unless(c.LogRetention > 0, "log-retention", "%v is not positive", c.LogRetention)
 	return errors.Join(p...)

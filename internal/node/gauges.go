@@ -148,6 +148,7 @@ func (s sink) node(v *core.Vitals) {
 		}
 	}
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
+	s.gauge("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
 	s.gauge("homeport_copies_behind", "Those that are still catching up.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))

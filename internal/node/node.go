@@ -19,6 +19,7 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
@@ -114,7 +115,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
-		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover,
+		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
 		Traffic: n.traffic.read,
 	})

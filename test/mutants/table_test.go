@@ -175,13 +175,28 @@ var mutants = []mutant{
 	},
 	{
 		"take over without waiting",
-		[]edit{{"lease/keeper.go", " && now.Sub(k.outstanding) >= waitOut", ""}},
+		[]edit{{"lease/keeper.go", " && now >= k.outstanding", ""}},
 		catcher{"internal/core/lease", "TestATakeoverWaitsOutWhatEitherGrantorGave"},
 	},
 	{
 		"leave no margin for drift",
-		[]edit{{"lease/timing.go", "waitOut = length + length/20", "waitOut = length"}},
+		[]edit{{"lease/timing.go", "l.lasts() + l.lasts()/20", "l.lasts()"}},
 		catcher{"internal/core/lease", "TestTheMarginsCoverOnePercentOfDriftEachWay"},
+	},
+	{
+		"let a short lease hide a long one",
+		[]edit{{"lease/keeper.go", "max(k.outstanding, now.Add(k.farLength.WaitOut()))", "now.Add(k.farLength.WaitOut())"}},
+		catcher{"internal/core/lease", "TestAShortLeaseDoesNotHideALongOne"},
+	},
+	{
+		"let a short lease hide a long one at the witness",
+		[]edit{{"witness/life.go", "max(s.outstanding, now.Add(s.length.WaitOut()))", "now.Add(s.length.WaitOut())"}},
+		catcher{"internal/core/witness", "TestItWaitsOutTheLongestLeaseThatMayBeHeld"},
+	},
+	{
+		"wait out a lease of the survivor's own length",
+		[]edit{{"lease/keeper.go", "now.Add(k.farLength.WaitOut())", "now.Add(k.config.Length.WaitOut())"}},
+		catcher{"internal/core/lease", "TestATakeoverWaitsOutTheOtherRegionsLength"},
 	},
 	{
 		"count a lease from its arrival",
@@ -221,7 +236,7 @@ var mutants = []mutant{
 	{
 		"leave a tenant that was on its way unraised",
 		[]edit{{"shard/inbox.go", "c.raiseArrivals(e)", ""}},
-		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
+		catcher{"internal/core", "TestATenantThatArrivesAfterTheRaiseIsRaisedToo"},
 	},
 	{
 		"let a forgotten takeover win when its disks come back",

@@ -140,7 +140,7 @@ func (k *keeper) overridden(now machine.Instant) bool {
 // may be above that of a directory that came back from old disks.
 func (k *keeper) decide(c *leasepb.Charter) {
 	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
-		k.region.Name(), k.region.Other().Name(), Silence)
+		k.region.Name(), k.region.Other().Name(), k.farLength.Silence())
 	if k.order != nil {
 		reason = k.order.reason
 	}
@@ -174,7 +174,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 	case k.registered() && w.GetAttempt() > c.GetAttempt():
 		c.Attempt = w.GetAttempt() + 1
 		return &amendment{charter: c, what: "caught up with attempts that the directory had forgotten"}
-	case !k.rules() && (k.hasVote() || k.accused != 0 && now.Sub(k.accused) >= length):
+	case !k.rules() && (k.hasVote() || k.accused != 0 && now.Sub(k.accused) >= k.config.Length.lasts()):
 		// A vote fences the other region wherever it depends on the witness. Give up one that is no
 		// longer wanted, or that may have been cast without its answer getting here.
 		c.Attempt++
@@ -182,7 +182,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 	case k.rules() && !c.GetVoted() && k.hasVote() && w.GetGranted():
 		c.Voted, c.Alone = true, false
 		return &amendment{charter: c, what: "the witness now holds this region's vote"}
-	case c.GetLingering() && now.Sub(k.outstanding) >= waitOut:
+	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false
 		return &amendment{charter: c}
 	case c.GetVouched() && k.farHeard.Sub(k.vouched) >= vouchShown:
@@ -199,6 +199,6 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 		k.vouch, k.vouched = false, now
 	}
 	if a.word {
-		k.share.extendPresence(proposed, length)
+		k.share.extendPresence(proposed, presenceLasts)
 	}
 }

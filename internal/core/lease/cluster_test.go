@@ -53,6 +53,8 @@ type node struct {
 	name   string
 	region pb.Region
 	disk   *vfs.MemFS
+	// length is its setting at its next start.
+	length lease.Length
 
 	machine   *sim.Machine
 	host      *replica.Host
@@ -130,7 +132,9 @@ func (c *cluster) start(nodes ...*node) {
 		}
 		n.host = host
 		n.directory.Start(host)
-		n.lease = lease.New(n.machine, n.directory, c.config)
+		leases := c.config
+		leases.Length = n.length
+		n.lease = lease.New(n.machine, n.directory, leases)
 	}
 }
 

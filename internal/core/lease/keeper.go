@@ -32,11 +32,13 @@ type keeper struct {
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
-	// outstanding is the latest moment from which a lease of the other region may count, as far as
-	// this region's own grants go and, once it rules, as far as the witness's go.
+	// outstanding is when the other region's leases will surely be over, as far as this region's own
+	// grants go and, once it rules, as far as the witness's go.
 	outstanding machine.Instant
-	// witnessQuiet is the same for the witness's grants, as of its latest answer.
-	witnessQuiet machine.Instant
+	// witnessOutstanding is the same for the witness's grants, as of its latest answer.
+	witnessOutstanding machine.Instant
+	// farLength is the length of lease that the other region last asked for.
+	farLength Length
 	// votedTerm is that of the latest takeover that this keeper proposed on a vote.
 	votedTerm uint64
 	// accused is when the current attempt was first put to the witness.
@@ -48,11 +50,11 @@ type keeper struct {
 }
 
 // newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
-// followed it, so every lease that it gave counts from before now.
+// followed it, so every lease that it gave counts from before now. Nobody knows how long those were.
 func newKeeper(c Config, s *share, now machine.Instant) *keeper {
 	return &keeper{
 		config: c, region: s.region, share: s,
-		began: now, awake: now, lastBeat: now, outstanding: now, vouched: now,
+		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), farLength: Longest, vouched: now,
 	}
 }
 
@@ -67,9 +69,9 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation ui
 		// The other region may have granted its own lease until just now, as the ruler or without a
 		// witness. Only a vote says otherwise.
 		if c.GetVoted() && k.votedTerm == c.GetReign().GetTerm() {
-			k.outstanding = max(k.outstanding, k.witnessQuiet)
+			k.outstanding = max(k.outstanding, k.witnessOutstanding)
 		} else {
-			k.outstanding = now
+			k.outstanding = now.Add(Longest.WaitOut())
 		}
 	}
 	if c.GetAttempt() != k.charter.GetAttempt() {
@@ -91,23 +93,24 @@ func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
 // beat runs after a quorum read begun at asked, when the witness's latest stamp was seen. It extends
 // the lease if the region may do so by itself, and returns what to ask of the other region and of the witness.
 func (k *keeper) beat(asked, now machine.Instant, seen *leasepb.Stamp) *leasepb.Ask {
-	if now.Sub(k.lastBeat) >= Gap {
+	if now.Sub(k.lastBeat) >= k.config.Length.Gap() {
 		k.awake = now // silence that fell while this process slept says nothing about the others
 	}
 	k.lastBeat = now
 	if k.share.present(now) {
-		k.share.extendPresence(asked, length)
+		k.share.extendPresence(asked, presenceLasts)
 	}
 	if k.grantsItself(now) {
-		k.share.extend(asked, length)
+		k.share.extend(asked, k.config.Length.lasts())
 	}
 	ask := &leasepb.Ask{
 		Charter:    k.charter,
 		Waiting:    k.waiting(),
-		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= Gap,
+		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		Accusation: k.accusation(now),
 		Echo:       k.witness.GetStamp(),
 		Seen:       seen,
+		Length:     int64(k.config.Length),
 		Present:    k.share.present(now),
 		Concedes:   k.concedes(),
 	}
@@ -139,7 +142,7 @@ func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
 		return leasepb.Accusation_ACCUSATION_ORDERED
 	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
 		return leasepb.Accusation_ACCUSATION_NONE
-	case now.Sub(max(k.awake, k.farHeard)) >= Silence:
+	case now.Sub(max(k.awake, k.farHeard)) >= k.farLength.Silence():
 		return leasepb.Accusation_ACCUSATION_SILENT
 	default:
 		return leasepb.Accusation_ACCUSATION_NONE
@@ -154,8 +157,10 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
+	k.farLength = Announced(ask.GetLength())
 	if granted {
-		k.outstanding = now
+		// A short lease does not end a longer one that the other region's last leader was given.
+		k.outstanding = max(k.outstanding, now.Add(k.farLength.WaitOut()))
 	}
 	return &leasepb.RegionAnswer{
 		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(), Lapsed: now >= k.share.expires && !k.founding,
@@ -171,10 +176,10 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	}
 	k.farHeard, k.farLapsed = max(k.farHeard, asked), k.farLapsed || a.GetLapsed()
 	if a.GetConcedes() {
-		k.share.extendPresence(asked, length)
+		k.share.extendPresence(asked, presenceLasts)
 	}
 	if a.GetGranted() {
-		k.share.extend(asked, length)
+		k.share.extend(asked, k.config.Length.lasts())
 	}
 }
 
@@ -186,10 +191,10 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 		return
 	}
 	k.witness, k.witnessHeard = a, asked
-	k.witnessQuiet = max(k.witnessQuiet, now.Add(-time.Duration(a.GetQuiet())))
+	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.presenceFromWitness(asked, a)
 	if a.GetGranted() && k.registered() && k.share.present(now) {
-		k.share.extend(asked, length)
+		k.share.extend(asked, k.config.Length.lasts())
 	}
 }
 
@@ -205,19 +210,19 @@ func (k *keeper) hasVote() bool {
 }
 
 func (k *keeper) witnessUp(now machine.Instant) bool {
-	if k.witness == nil && now.Sub(k.began) < Gap {
+	if k.witness == nil && now.Sub(k.began) < contactTimeout {
 		return k.share.bulletin.GetWitnessUp() // the last leader's, until there has been time to ask
 	}
-	return k.registered() && k.witness.GetActive() && now.Sub(k.witnessHeard) < Gap
+	return k.registered() && k.witness.GetActive() && now.Sub(k.witnessHeard) < contactTimeout
 }
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 	return &leasepb.Bulletin{
-		Ripe:      k.current() && k.rules() && now.Sub(k.outstanding) >= waitOut,
+		Ripe:      k.current() && k.rules() && now >= k.outstanding,
 		Waiting:   k.waiting(),
 		Vouched:   !k.waiting() && k.charter.GetVouched(),
 		WitnessUp: k.witnessUp(now),
-		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < Gap,
+		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < contactTimeout,
 		Absent:    !k.share.present(now),
 	}
 }

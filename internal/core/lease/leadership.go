@@ -106,7 +106,7 @@ func (l *leadership) beat() {
 }
 
 func (l *leadership) farTargets(now machine.Instant) []machine.Peer {
-	if l.keeper.farHeard != 0 && now.Sub(l.keeper.farHeard) < overdue {
+	if l.keeper.farHeard != 0 && now.Sub(l.keeper.farHeard) < l.s.config.Length.overdue() {
 		return []machine.Peer{l.farLeader}
 	}
 	peers := directoryPeers(l.s.directory.Far())

@@ -22,7 +22,7 @@ func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.
 
 // targets returns whom the node of that rank in its region should probe.
 func (l *link) targets(now machine.Instant, rank int, far *directory.Atlas) []machine.Peer {
-	if l.probed != 0 && now.Sub(l.probed) < overdue {
+	if l.probed != 0 && now.Sub(l.probed) < probeOverdue {
 		return []machine.Peer{l.partner}
 	}
 	if far == nil {

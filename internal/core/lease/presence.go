@@ -20,8 +20,11 @@ import (
 // A region whose presence has run out is absent: it takes no lease and asks for no vote until the
 // other region concedes again, directly or through the witness, or an operator gives their word.
 //
-// Presence lasts as long as a lease, so the survivor's wait outlives it. A region that is only cut
-// off, from anyone and for any length of time, stays present.
+// A region that is only cut off, from anyone and for any length of time, stays present.
+
+// presenceLasts is the longest lease, which is what a takeover on an operator's word waits out. It is no
+// shorter where leases are, since a stall that outlasts it may take an operator to mend.
+const presenceLasts = time.Duration(Longest)
 
 func (s *share) present(now machine.Instant) bool { return now < s.presence }
 
@@ -41,6 +44,6 @@ func (k *keeper) concedes() bool { return k.current() && !k.rules() && !k.charte
 // clock, after this region had asked.
 func (k *keeper) presenceFromWitness(asked machine.Instant, a *leasepb.WitnessAnswer) {
 	if a.AccountedFor != nil {
-		k.share.extendPresence(asked, discount(length)-max(time.Duration(a.GetAccountedFor()), 0))
+		k.share.extendPresence(asked, discount(presenceLasts)-max(time.Duration(a.GetAccountedFor()), 0))
 	}
 }

@@ -18,6 +18,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,8 +29,10 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Config is the same on every node of a region.
+// Config is the same on every node of a region, but for Length.
 type Config struct {
+	// Length is that of the leases which this node asks for while it leads the directory. Zero means Default.
+	Length Length
 	// Witness is the witness's peer address, or "" for two sites.
 	Witness string
 	// ManualFailover leaves every takeover to an operator's order.
@@ -48,6 +51,7 @@ type Service struct {
 	// leading is nil unless this node leads the directory.
 	leading *leadership
 	backlog backlog
+	lapses  uint64
 }
 
 type view struct {
@@ -57,13 +61,16 @@ type view struct {
 
 // New starts the service. Call it on the loop.
 func New(m machine.Machine, d *directory.Service, c Config) *Service {
+	c.Length = cmp.Or(c.Length, Default)
 	s := &Service{m: m, directory: d, config: c}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
 	machine.Receive(m, machine.TopicGrant, s.receiveFar)
 	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then
-	machine.Every(m, beat, s.tick)
+	machine.Every(m, c.Length.beat(), s.tick)
+	m.Soon(s.probe)
+	machine.Every(m, probeEvery, s.probe)
 	return s
 }
 
@@ -92,9 +99,15 @@ func (s *Service) Standing() Standing {
 	}
 }
 
+// Lapses counts the times that this node's lease ran out and was then renewed. Call it on the loop.
+func (s *Service) Lapses() uint64 { return s.lapses }
+
 func (s *Service) publish() {
-	v := s.view
-	s.published.Store(&v)
+	v, now := s.view, s.m.Now()
+	if was := s.published.Swap(&v); was != nil && was.share.expires != 0 && was.share.expires <= now && now < v.share.expires {
+		s.lapses++
+		s.m.Log().Warn("the lease had lapsed, and is renewed", "after", now.Sub(was.share.expires))
+	}
 }
 
 func (s *Service) tick() {
@@ -105,6 +118,10 @@ func (s *Service) tick() {
 	for _, peer := range s.shareSources(now) {
 		s.askShare(peer)
 	}
+}
+
+func (s *Service) probe() {
+	now := s.m.Now()
 	ping := &leasepb.Envelope{Body: &leasepb.Envelope_Ping{Ping: s.stamp(now)}}
 	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Far()) {
 		s.send(peer, ping)
@@ -117,12 +134,12 @@ func (s *Service) tick() {
 func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 	share := &s.view.share
 	holding, age := now < share.expires, now.Sub(share.bulletinAsked)
-	every := shareEvery(s.directory.Near())
+	every := s.config.Length.shareEvery(s.directory.Near())
 	if holding && age < every {
 		return nil
 	}
 	leader, known := s.directory.Leader()
-	if known && s.leading == nil && age < every+overdue {
+	if known && s.leading == nil && age < every+s.config.Length.overdue() {
 		return []machine.Peer{leader}
 	}
 	peers := directoryPeers(s.directory.Near())

@@ -67,8 +67,8 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	s.learn(offer.GetReign())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
-	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), length)))
-	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), length)))
+	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
+	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), presenceLasts)))
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
 	}

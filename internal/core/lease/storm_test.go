@@ -18,17 +18,21 @@ var (
 )
 
 // TestRandomFaults overlaps faults at random. The cluster's check holds throughout, and when the
-// faults end both regions must write again, with no operator.
+// faults end both regions must write again, with no operator. In the second half of the seeds, every node
+// restarts with a lease of any length.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for name, config := range map[string]lease.Config{"witness": withWitness, "two sites": twoSites} {
-		for seed := range uint64(*stormSeeds) {
+		for seed := range 2 * uint64(*stormSeeds) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				c := startCluster(t, seed, config)
 				s := &storm{cluster: c, restore: map[pb.Region]func(){}}
 				c.world.Delay = s.delay(c.world.Delay)
 				for range 40 {
+					if seed >= uint64(*stormSeeds) {
+						s.drawLengths()
+					}
 					s.strike()
 					c.wait(c.world.Between(0, []time.Duration{300 * time.Millisecond, 3 * time.Second, 9 * time.Second}[c.world.Rand.IntN(3)]))
 				}
@@ -58,6 +62,12 @@ func (s *storm) delay(usual func(from, to machine.Peer) time.Duration) func(from
 			return s.world.Between(0, longestDelay)
 		}
 		return usual(from, to)
+	}
+}
+
+func (s *storm) drawLengths() {
+	for _, n := range s.nodes {
+		n.length = []lease.Length{lease.Shortest, lease.Shortest, lease.Length(3 * time.Second), lease.Longest}[s.world.Rand.IntN(4)]
 	}
 }
 

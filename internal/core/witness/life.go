@@ -1,17 +1,11 @@
 package witness
 
 import (
-	"time"
-
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
-
-// steady is how long the witness must have heard an accuser without a break before it agrees
-// unasked. Otherwise it may itself have been away, and the accused has yet to be heard again.
-const steady = 3 * time.Second
 
 // life is the rules, and all that the witness knows. It does no I/O.
 type life struct {
@@ -37,6 +31,9 @@ type side struct {
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
+	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
+	length      lease.Length
+	outstanding machine.Instant
 	// accountedFor is a moment until which no operator's word had deposed the region: either it had
 	// not been down, or the other region showed later that it had not taken over.
 	accountedFor machine.Instant
@@ -85,8 +82,9 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	if charter.GetReign().Outranks(l.reign) {
 		l.reign = charter.GetReign()
 	}
+	s.length = lease.Announced(ask.GetLength())
 	if !ask.GetDeaf() {
-		if now.Sub(s.heard) >= lease.Gap {
+		if now.Sub(s.heard) >= s.length.Gap() {
 			s.since = now
 		}
 		s.heard = now
@@ -100,7 +98,7 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		l.read(now, r, charter)
 		switch {
 		case charter.GetWitness() == l.id:
-			s.asked = now
+			s.asked, s.outstanding = now, max(s.outstanding, now.Add(s.length.WaitOut()))
 			a.Granted = l.judge(now, r, ask)
 		case other.replaces != nil:
 			a.Replaces = s.replaces
@@ -108,7 +106,8 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	}
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.Reign, a.Active = l.reign, l.active()
-	a.Attempt, a.Voted, a.Quiet = s.attempt, s.voted, int64(now.Sub(other.asked))
+	a.Attempt, a.Voted = s.attempt, s.voted
+	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
 	return a
 }
 
@@ -142,7 +141,10 @@ func (l *life) read(now machine.Instant, r pb.Region, c *leasepb.Charter) {
 	if c.GetAttempt() == s.attempt && c.GetReign().Rules(r) {
 		s.voted = true // decided on an earlier life's vote, or on an operator's word
 	}
-	s.registered = s.registered || c.GetWitness() == l.id
+	if !s.registered && c.GetWitness() == l.id {
+		// An earlier life granted until now at the latest, and this one cannot know for how long.
+		s.registered, s.outstanding = true, now.Add(lease.Longest.WaitOut())
+	}
 }
 
 // judge casts the vote if the region asks for it and may have it, and says whether to grant its lease.
@@ -151,7 +153,7 @@ func (l *life) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (grante
 	if !l.active() || other.voted || l.reign.Outranks(charter.GetReign()) || l.reign.Deposed() == r {
 		return false
 	}
-	lost := now.Sub(other.heard) >= lease.Silence && !ask.GetDeaf() && now.Sub(s.since) >= steady
+	lost := now.Sub(other.heard) >= other.length.Silence() && !ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
 	agreed := ask.GetAccusation() == leasepb.Accusation_ACCUSATION_ORDERED ||
 		ask.GetAccusation() == leasepb.Accusation_ACCUSATION_SILENT && lost
 	if agreed && charter.GetAttempt() == s.attempt {

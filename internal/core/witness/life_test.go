@@ -22,6 +22,7 @@ const (
 type court struct {
 	now      machine.Instant
 	charters map[pb.Region]*leasepb.Charter
+	length   lease.Length
 }
 
 func newCourt() *court {
@@ -34,7 +35,7 @@ func (c *court) write(l *life, r pb.Region, accusation leasepb.Accusation) *leas
 	c.now = c.now.Add(time.Millisecond)
 	echo := &leasepb.Stamp{Life: l.id, Instant: int64(c.now)}
 	c.now = c.now.Add(time.Millisecond)
-	return &leasepb.Ask{Charter: c.charters[r].CloneVT(), Accusation: accusation, Echo: echo}
+	return &leasepb.Ask{Charter: c.charters[r].CloneVT(), Accusation: accusation, Echo: echo, Length: int64(c.length)}
 }
 
 // ask delivers an ask at once, and registers the life if the answer allows it.
@@ -65,7 +66,7 @@ func TestItVotesUnaskedOnlyWhenItTooHasLostTheAccused(t *testing.T) {
 	for !c.ask(l, pb.West, silent).GetVoted() {
 		c.now = c.now.Add(100 * time.Millisecond)
 	}
-	if waited := c.now.Sub(lost); waited < lease.Silence || waited > lease.Silence+time.Second {
+	if waited := c.now.Sub(lost); waited < lease.Longest.Silence() || waited > lease.Longest.Silence()+time.Second {
 		t.Errorf("it voted after %v", waited)
 	}
 	if c.granted(l, pb.East) || c.ask(l, pb.East, ordered).GetVoted() {
@@ -138,6 +139,26 @@ func TestALifeThatOneRegionHasNotRegisteredGrantsNothing(t *testing.T) {
 			t.Fatal("it granted")
 		}
 	}
+}
+
+func TestItWaitsOutTheLongestLeaseThatMayBeHeld(t *testing.T) {
+	c := newCourt()
+	c.length = lease.Shortest
+	l := c.register(1)
+	demand := func(what string, length lease.Length) {
+		c.ask(l, pb.East, 0)
+		got := time.Duration(c.ask(l, pb.West, 0).GetOutstanding())
+		if got > length.WaitOut() || got < length.WaitOut()-20*time.Millisecond {
+			t.Errorf("%s, East's leases are said to be over in %v", what, got)
+		}
+	}
+	demand("after an earlier life", lease.Longest)
+	c.now = c.now.Add(time.Minute)
+	demand("after only short leases", lease.Shortest)
+	c.length = lease.Longest
+	c.ask(l, pb.East, 0)
+	c.length = lease.Shortest
+	demand("after a long lease and a short one", lease.Longest)
 }
 
 func FuzzAsk(f *testing.F) {

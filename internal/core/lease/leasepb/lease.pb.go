@@ -539,7 +539,9 @@ type Ask struct {
 	Present  bool   `protobuf:"varint,8,opt,name=present,proto3" json:"present,omitempty"`
 	Concedes bool   `protobuf:"varint,9,opt,name=concedes,proto3" json:"concedes,omitempty"`
 	// During a cut, the events that the region has yet to send. It decides nothing.
-	Backlog       *uint64 `protobuf:"varint,30,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
+	Backlog *uint64 `protobuf:"varint,30,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
+	// Nanoseconds for which the asker will hold a lease that is granted.
+	Length        int64 `protobuf:"varint,10,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *Ask) GetBacklog() uint64 {
 	return 0
 }
 
+func (x *Ask) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 type RegionAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -735,8 +744,10 @@ type WitnessAnswer struct {
 	// The asker's highest attempt, and whether the witness holds a vote for it.
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Voted   bool   `protobuf:"varint,8,opt,name=voted,proto3" json:"voted,omitempty"`
-	// Nanoseconds since the other region last asked the witness for a lease.
+	// Nanoseconds since the other region last asked the witness for a lease. It decides nothing.
 	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// Nanoseconds until every lease that any life of the witness gave the other region is surely over.
+	Outstanding int64 `protobuf:"varint,11,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
 	// Nanoseconds, at most, since the asker was last present or the other region last conceded.
 	AccountedFor *int64 `protobuf:"varint,10,opt,name=accounted_for,json=accountedFor,proto3,oneof" json:"accounted_for,omitempty"`
 	// From the other region's latest ask.
@@ -834,6 +845,13 @@ func (x *WitnessAnswer) GetVoted() bool {
 func (x *WitnessAnswer) GetQuiet() int64 {
 	if x != nil {
 		return x.Quiet
+	}
+	return 0
+}
+
+func (x *WitnessAnswer) GetOutstanding() int64 {
+	if x != nil {
+		return x.Outstanding
 	}
 	return 0
 }
@@ -1107,7 +1125,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\x86\x03\n" +
+	"\x04body\"\x9e\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.homeport.lease.CharterR\acharter\x12\x18\n" +
@@ -1120,7 +1138,9 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04seen\x18\a \x01(\v2\x15.homeport.lease.StampR\x04seen\x12\x18\n" +
 	"\apresent\x18\b \x01(\bR\apresent\x12\x1a\n" +
 	"\bconcedes\x18\t \x01(\bR\bconcedes\x12\x1d\n" +
-	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01B\n" +
+	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01\x12\x16\n" +
+	"\x06length\x18\n" +
+	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
 	"\b_backlog\"\xb6\x01\n" +
 	"\fRegionAnswer\x12+\n" +
@@ -1128,7 +1148,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xb4\x03\n" +
+	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xd6\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1138,7 +1158,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06active\x18\x06 \x01(\bR\x06active\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12(\n" +
+	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12 \n" +
+	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\raccounted_for\x18\n" +
 	" \x01(\x03H\x01R\faccountedFor\x88\x01\x01\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x02R\fotherBacklog\x88\x01\x01B\v\n" +

@@ -191,6 +191,7 @@ func (m *Ask) CloneVT() *Ask {
 	r.Seen = m.Seen.CloneVT()
 	r.Present = m.Present
 	r.Concedes = m.Concedes
+	r.Length = m.Length
 	if rhs := m.Backlog; rhs != nil {
 		tmpVal := *rhs
 		r.Backlog = &tmpVal
@@ -240,6 +241,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Attempt = m.Attempt
 	r.Voted = m.Voted
 	r.Quiet = m.Quiet
+	r.Outstanding = m.Outstanding
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -813,6 +815,11 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Length != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Length))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Concedes {
 		i--
 		if m.Concedes {
@@ -1020,6 +1027,11 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Outstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outstanding))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.AccountedFor != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AccountedFor))
@@ -1571,6 +1583,9 @@ func (m *Ask) SizeVT() (n int) {
 	if m.Concedes {
 		n += 2
 	}
+	if m.Length != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
+	}
 	if m.Backlog != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Backlog))
 	}
@@ -1643,6 +1658,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	}
 	if m.AccountedFor != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AccountedFor))
+	}
+	if m.Outstanding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outstanding))
 	}
 	if m.OtherBacklog != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OtherBacklog))
@@ -2907,6 +2925,25 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Concedes = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Length", wireType)
+			}
+			m.Length = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Length |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
@@ -3407,6 +3444,25 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AccountedFor = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outstanding", wireType)
+			}
+			m.Outstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outstanding |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherBacklog", wireType)
