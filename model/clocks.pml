@@ -1,5 +1,6 @@
 // A lease in real time: East's directory asks for it and passes it to a node, which acknowledges a
-// write, while West gets the witness's vote and waits. Clocks drift, and any step may be late.
+// write, while West gets the witness's vote and waits. Clocks drift, any step may be late, and
+// each ask is for a lease of either length.
 //
 // Promise: a write that East acknowledges was committed before West's wait ended.
 //
@@ -10,8 +11,13 @@
 
 #define SLOW  2
 #define FAST  3
-#define LEASE 6
-#define WAIT  (Keeps(margin) -> LEASE * FAST / SLOW : LEASE)
+#define SHORT 2
+#define LEASE 6 // the longest
+
+#define Wait(length) (Keeps(margin) -> (length) * FAST / SLOW : (length))
+#define WAIT         Wait(LEASE)
+#define Afresh       (Keeps(unknown_longest) -> WAIT : Wait(SHORT))
+#define Noting(timer, rule) Max((Keeps(rule) -> timer : 0), Wait((Keeps(askers_length) -> length : SHORT)))
 
 mtype:rule = {
 	from_asking,     // a lease counts from when it was asked for
@@ -21,13 +27,19 @@ mtype:rule = {
 	margin,          // the wait has a margin for drift
 	own_grants,      // the wait counts from the region's own last grant
 	witness_grants,  // and from the witness's, which the vote reports
-	wait_afresh      // and from the start of the directory's leadership
+	wait_afresh,     // and from the start of the directory's leadership
+	life_afresh,     // and from the start of the witness's life
+	unknown_longest, // either of which waits out the longest lease, whatever its own setting
+	askers_length,   // a grantor notes the length that was asked for, and not its own
+	region_longest,  // a short lease does not hide a longer one from the region
+	witness_longest  // nor from the witness
 }
 
 mtype:request = { none, asked, granted }
 
 // Each of these counts down on the clock of the machine that holds it.
 byte ask, lease;       // at East's directory
+byte length;           // of the lease that is being asked for; it does not count down
 byte askAge, share;    // at East's node; askAge counts up
 byte wait = WAIT;      // at West's directory
 byte quiet;            // at the witness
@@ -64,10 +76,11 @@ active proctype time() {
 
 active proctype eastDirectory() {
 	do
-	:: d_step { asking = asked; ask = LEASE; printf("East asks for a lease\n") }
+	:: d_step { asking = asked; length = LEASE; ask = length; printf("East asks for a long lease\n") }
+	:: d_step { asking = asked; length = SHORT; ask = length; printf("East asks for a short lease\n") }
 	:: d_step {
 		asking == granted ->
-		lease = (Keeps(from_asking) -> ask : LEASE); asking = none; ask = 0;
+		lease = Max(lease, (Keeps(from_asking) -> ask : length)); asking = none; ask = 0; length = 0;
 		printf("East receives the grant\n")
 	}
 	:: d_step {
@@ -99,7 +112,8 @@ active proctype eastNode() {
 
 active proctype witness() {
 	do
-	:: d_step { asking == asked && !voted -> asking = granted; quiet = WAIT; printf("the witness grants\n") }
+	:: d_step { asking == asked && !voted -> asking = granted; quiet = Noting(quiet, witness_longest); printf("the witness grants\n") }
+	:: d_step { !voted -> quiet = (Keeps(life_afresh) -> Afresh : 0); printf("the witness restarts\n") }
 	:: d_step { !voted -> voted = true; printf("the witness votes\n") }
 	od
 }
@@ -108,7 +122,7 @@ active proctype westDirectory() {
 	do
 	:: d_step {
 		asking == asked && !decided ->
-		asking = granted; wait = (Keeps(own_grants) -> WAIT : wait);
+		asking = granted; wait = (Keeps(own_grants) -> Noting(wait, region_longest) : wait);
 		printf("West grants\n")
 	}
 	:: d_step {
@@ -116,7 +130,7 @@ active proctype westDirectory() {
 		decided = true; wait = (Keeps(witness_grants) -> Max(wait, quiet) : wait); quiet = 0;
 		printf("West decides to take over\n")
 	}
-	:: d_step { !ripe -> wait = (Keeps(wait_afresh) -> WAIT : 0); printf("West's directory changes its leader\n") }
+	:: d_step { !ripe -> wait = (Keeps(wait_afresh) -> Afresh : 0); printf("West's directory changes its leader\n") }
 	:: d_step { decided && !ripe && wait == 0 -> ripe = true; printf("West's wait ends\n") }
 	od
 }
