@@ -78,7 +78,7 @@ func (r *run) config(p *process) core.Config {
 	c := core.Config{
 		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes - cacheBytes, CacheBytes: cacheBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
-		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover,
+		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
 		Watermark: p.watermark[:],
 		Traffic:   func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },

@@ -48,6 +48,8 @@ type run struct {
 	log   *slog.Logger
 	// plan draws the setting and the faults; the world draws everything else.
 	plan *rand.Rand
+	// leasePlan draws the lengths of leases.
+	leasePlan *rand.Rand
 
 	*cluster
 	network *network
@@ -108,6 +110,8 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	r.setting = drawSetting(r.plan)
 	r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
 	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
+	r.leasePlan = rand.New(rand.NewPCG(seed, 42))
+	r.leases = drawLeases(r.leasePlan)
 	r.network = newNetwork(r.world)
 	r.cluster = newCluster(r)
 	r.clients = newClients(r, seed)

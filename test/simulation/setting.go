@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"tidewell.dev/homeport/internal/core/lease"
 )
 
 // tinyBudgetBytes is a log budget that a few seconds of writes exceed.
@@ -20,6 +22,8 @@ type setting struct {
 	undoStepEntries uint32
 	// pieceBytes is zero for the usual piece of a snapshot, which holds all that a run writes.
 	pieceBytes int
+	// leases is the lengths that a node may have. It draws one at every start.
+	leases []lease.Length
 
 	// duration is how long faults go on starting, and faultGap the mean time between two.
 	duration, faultGap time.Duration
@@ -53,6 +57,12 @@ func drawSetting(r *rand.Rand) setting {
 // It has its own random numbers, as planBadLinks has.
 func drawUndoStep(r *rand.Rand) uint32 { return pick[uint32](r, 0, 0, 0, 1, 3, 10) }
 
+// drawLeases gives half the runs the default lease, and the rest the shortest or a changing mixture.
+func drawLeases(r *rand.Rand) []lease.Length {
+	usual, mixed := []lease.Length{lease.Default}, []lease.Length{lease.Shortest, (lease.Shortest + lease.Longest) / 2, lease.Longest}
+	return pick(r, usual, usual, usual, mixed, mixed, []lease.Length{lease.Shortest})
+}
+
 func (s setting) String() string {
 	mode := "a witness"
 	if s.twoSites {
@@ -66,6 +76,7 @@ func (s setting) String() string {
 	if s.pieceBytes != 0 {
 		mode += fmt.Sprintf(", snapshots in pieces of %d bytes", s.pieceBytes)
 	}
+	mode += fmt.Sprintf(", leases of %v", s.leases)
 	var kinds []string
 	for _, kind := range s.kinds {
 		kinds = append(kinds, kind.name)
