@@ -29,6 +29,10 @@ Looking for the class, we found two more, and each failed as a story first:
   with the vote, as it must when a region dies. A vouch now replaces the witness only at a ruler.
 - **Rivals overlapped as they met.** The winner's wait had ended long before, and the loser granted to it at once, while its other nodes still had their shares.
 
+Short leases in the simulator then showed that presence narrows another exception. In seed 7417 two true rivals had both lost their leases, so both left one term out, and the
+later got the lower epochs. But the later of two true rivals has always been down, and the earlier had not. An absent region now leaves out more terms, and wins.
+With that promise added, `model/words.pml` found that a region which knows that it is deposed must leave a term out too: it may have been reinstated unawares, and deposed again.
+
 Our first version failed the two stories in which a ruler restarts at once. They were right to fail it: a region that is back within 5 s cannot have been
 down throughout the other's wait. The witness now carries presence through such a restart.
 
@@ -63,7 +67,7 @@ Each argument gives two runs that some region cannot tell apart, and that demand
 |---|---|---|---|
 | A false `confirm_down` or `vouch` | The other region is dead; the word is true, and must be obeyed | It is cut off, and the word is false | An alarm, while the region rests on the word and cannot reach the other |
 | The loser of true rivals is undone | East never returns, so West must serve without its last writes | East returns alone, and is told to serve without West's | That alarm in both; `provisional`; the ledger |
-| The later rival has the lower epoch | Both have lapsed; East takes over and goes down, then West takes over | The same, West first. Each sees the same in both runs and picks the same epoch, so in one run it falls. Only wall clocks could order them | The same |
+| The later rival has the lower epoch | Both have been down; East takes over and goes down, then West takes over | The same, West first. Each sees the same in both runs and picks the same epoch, so in one run it falls. Only wall clocks could order them | The same |
 | A `both` write in the ledger | West restarts with nothing lost and East dies, so West must take over | West's disks were old | The possible loss; the ledger |
 | `before_unknown` | West's disks are sound, so East must at some time drop what it overwrote | They are replaced by older ones just after | The item |
 | A creation refused in a cut | Only East is asked for the name | Both are. If each accepted when asked alone, both accept here | The refusal |

@@ -98,10 +98,10 @@ active proctype world() {
 		printf("West receives East's log\n")
 	}
 
-	// West takes over with a term left out, as if its own lease had lapsed too. East is down, and never hears of it.
+	// West takes over with three terms left out, as if it had been down itself. East is down, and never hears of it.
 	:: d_step {
 		leased[WEST] && !leased[EAST] && !west.ruling && restarts == 0 ->
-		west.epoch = Next(west.epoch + 1, WEST); west.ruling = true; west.theirs = west.raised;
+		west.epoch = Next(west.epoch + 3, WEST); west.ruling = true; west.theirs = west.raised;
 		printf("West takes over\n")
 	}
 

@@ -19,6 +19,8 @@ mtype:rule = {
 	ruler_concedes,  // a ruler does not concede
 	dated,           // the witness passes a concession on with its age
 	vouch_ruler,     // a vouch stands in for the witness only at a ruler
+	deposed_skips,   // a region that knows that it is deposed leaves a term out too
+	absent_skips,    // an absent region leaves out more terms than one whose lease has only lapsed
 	linger           // a deposed region concedes only once its leases have run out
 }
 
@@ -34,6 +36,7 @@ typedef Region {
 	bool down;
 	bool present = true;
 	bool waitingOut, onWord;
+	bool wasAbsent;      // when it last took over on a word
 	byte over;           // the latest reign under which its shards took over
 	byte leased = FIRST; // the reign under which some node holds a lease, or 0
 	bool accountedFor;   // the witness has a concession to pass on to it
@@ -41,13 +44,14 @@ typedef Region {
 
 Region region[2];
 byte heard = FIRST; bool held[2]; // the witness: the best reign, and its vote
-bool tied;                        // both leases had lapsed, and the later takeover does not outrank the earlier
+bool tied;                        // the earlier of two rivals had been down too, and the later does not outrank it
 
 #define me        region[_pid]
 #define other     region[1 - _pid]
 #define Ruling    Rules(me.reign, _pid)
 #define Lingers(c, r)  (Rules(c.reign, 1 - (r)) && c.leased != 0)
 #define Concedes(c, r) (!c.down && Needs(ruler_concedes, !Rules(c.reign, r)) && Needs(linger, !Lingers(c, r)))
+#define Missed    (!me.present && Keeps(absent_skips) -> 3 : (Rules(me.reign, 1 - _pid) -> Keeps(deposed_skips) : me.leased == 0))
 #define MayLease  (!me.down && !Rules(me.reign, 1 - _pid))
 
 #define report() heard = Max(heard, me.reign); held[_pid] = Ruling
@@ -105,9 +109,9 @@ active [2] proctype directory() {
 	}
 	:: d_step {
 		!me.down && other.down && !Ruling && Term(me.reign) < TERMS ->
-		me.reign = Reign(Term(me.reign) + (me.leased == 0 && !Rules(me.reign, 1 - _pid) -> 2 : 1), _pid);
+		me.reign = Reign(Term(me.reign) + 1 + Missed, _pid); me.wasAbsent = !me.present;
 		me.alone = true; me.present = true; me.waitingOut = true; me.onWord = true;
-		tied = tied || other.reign > me.reign;
+		tied = tied || other.reign > me.reign && other.wasAbsent;
 		printf("%d is told that the other is down, and begins term %d\n", _pid, Term(me.reign))
 	}
 	:: d_step {

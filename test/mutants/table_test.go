@@ -229,6 +229,11 @@ var mutants = []mutant{
 		catcher{"internal/core/lease", "TestARivalThatWinsWaitsForTheLosersLeaseToRunOut"},
 	},
 	{
+		"leave no more terms out for having been down",
+		[]edit{{"lease/amend.go", "missed = 3", "missed = 1"}},
+		catcher{"internal/core/lease", "TestOfTwoTrueRivalsTheLaterWins"},
+	},
+	{
 		"trust that no takeover was forgotten",
 		[]edit{{"lease/amend.go", "if k.farLapsed &&", "if false &&"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},

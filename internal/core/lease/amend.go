@@ -153,15 +153,27 @@ func (k *keeper) decide(c *leasepb.Charter) {
 	}
 }
 
-// supposeDeposed has a region whose lease has lapsed leave a term out. The other may have taken over
-// in that term before it went down, and with no vote nobody can say. So nothing is acknowledged
-// until the shards have taken over, they raise the epochs of their own tenants too, and this reign
-// outranks that one.
+// supposeDeposed leaves out the terms in which the other region may have taken over before it went
+// down, since with no vote nobody can say. So nothing is acknowledged until the shards have taken over,
+// they raise the epochs of their own tenants too, and this reign outranks that one.
+//
+// A region whose lease has lapsed may have been taken over with the vote, in the next term. That holds
+// even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
+// absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
+// a term out itself. It leaves out a third, since each term is worth an epoch, and a move may have taken one.
+// So of two true rivals the later wins, unless the earlier had been down too.
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
-	if now >= k.share.expires && k.charter.GetReign().Deposed() != k.region {
-		c.Reign.RulerFloor = c.Reign.Term
-		c.Reign.Term++
+	var missed uint64
+	switch {
+	case !k.share.present(now):
+		missed = 3
+	case now >= k.share.expires:
+		missed = 1
+	default:
+		return
 	}
+	c.Reign.Term += missed
+	c.Reign.RulerFloor = c.Reign.Term - 1
 }
 
 // tidy makes the changes that decide nothing about who rules.

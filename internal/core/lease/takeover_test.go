@@ -316,7 +316,7 @@ func TestAVouchDoesNotStandInForAWitnessThatMayYetVote(t *testing.T) {
 	})
 }
 
-// Both leases had lapsed, so both takeovers have one term and East's wins, though West's came later.
+// Both regions had been down, so both takeovers have one term and East's wins, though West's came later.
 func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
 	scenario(t, twoSites, func(c *cluster) {
 		c.falseWord = true // both words are true, but the cluster's check cannot order two takeovers of one term
@@ -341,6 +341,24 @@ func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
 		if writes(sleeper.lease) {
 			c.fail("%s still holds its lease", sleeper.name)
 		}
+	})
+}
+
+// East's lease has lapsed when it takes over, and so has West's. But only West has been down.
+func TestOfTwoTrueRivalsTheLaterWins(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.witnessMachine.Kill()
+		c.cut()
+		for _, survivor := range regions {
+			c.pause(c.region(survivor.Other())...)
+			c.resume(c.region(survivor)...)
+			c.wait(10 * time.Second)
+			c.must(c.takeOver(survivor, true))
+			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
+		}
+		c.resume(c.region(pb.East)...)
+		c.heal()
+		c.throughout(10*time.Second, "west goes on", c.every(pb.West, ripe))
 	})
 }
 

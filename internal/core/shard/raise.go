@@ -8,7 +8,7 @@ import (
 // have seen that takeover's epochs, so each region raises its own tenants past them before it writes again.
 
 // epochsPerDoubt passes all that a region can do to an epoch without the other's help: one for a move
-// that never arrived, one for a term that it left out, and two for the takeover itself. It is even, so
+// that never arrived, three for terms that it left out, and two for the takeover itself. It is even, so
 // the owner stays the same, and a shard that has forgotten an earlier raise as well makes up for both.
 const epochsPerDoubt = 6
 
