@@ -24,6 +24,8 @@ type fences struct {
 	ripe map[takeover]time.Duration
 	// latest is each region's highest such term.
 	latest map[pb.Region]uint64
+	// absentIn is the term of each region's latest takeover on a word, if it had itself been down before that.
+	absentIn map[pb.Region]uint64
 	// doubts is the count of doubts that each region had when that takeover was ripe.
 	doubts map[pb.Region]uint64
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.

@@ -93,7 +93,7 @@ func (f *fault) stopAndConfirm(frozen bool) {
 			stop(p)
 		}
 		f.lasts = takesEffect
-		rivals := !f.reinstated(f.region.Other())
+		rivals, term := !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
@@ -105,6 +105,7 @@ func (f *fault) stopAndConfirm(frozen bool) {
 			if rivals && !answer.NotApplied() {
 				f.noteLasting(history.Rivals, f.region)
 			}
+			f.noteTie(term)
 			if !answer.OK() && !answer.NotApplied() {
 				f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
 			}
@@ -118,6 +119,29 @@ func (f *fault) stopAndConfirm(frozen bool) {
 		f.order(f.region.Other(), failover(f.region, true), end)
 		f.later(10*time.Second, func() { end(&history.Call{}) })
 	})
+}
+
+// termOf returns the highest term that a region's nodes know of.
+func (r *run) termOf(region pb.Region) (term uint64) {
+	for _, p := range r.running(region) {
+		term = max(term, p.core.Vitals().Standing.Term)
+	}
+	return term
+}
+
+// noteTie runs once a survivor, which knew of that term, has been given a true word. If both regions had been
+// down when they took over, nothing can tell them which was first. No more is promised then than after a false word.
+func (f *fault) noteTie(was uint64) {
+	const leftOutIfAbsent = 3
+	survivor := f.region.Other()
+	term := f.termOf(survivor)
+	if term <= was+leftOutIfAbsent {
+		return
+	}
+	f.absentIn[survivor] = term
+	if f.absentIn[f.region] >= term {
+		f.noteLasting(history.FalseWord, f.region)
+	}
 }
 
 // reinstated reports whether a region knows that the last takeover from it is over, or there was none.

@@ -102,8 +102,11 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
-		truth:  newTruth(),
-		fences: fences{ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{}, doubts: map[pb.Region]uint64{}},
+		truth: newTruth(),
+		fences: fences{
+			ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
+			absentIn: map[pb.Region]uint64{}, doubts: map[pb.Region]uint64{},
+		},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
 	r.log = r.world.Log()
