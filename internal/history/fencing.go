@@ -18,7 +18,7 @@ func (t *tenant) checkFencing() {
 		i := slices.IndexFunc(epochs, func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent })
 		switch {
 		case i < 0:
-		case t.during(FalseWord, sent, ack.End) != nil:
+		case t.during(FalseWord, sent, ack.End) != nil || t.during(Tie, sent, ack.End) != nil:
 			t.Excused++
 		default:
 			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]].firstAck(), ack, w)

@@ -44,6 +44,7 @@ func (r *run) watch() {
 	if len(r.leaders(pb.East)) > 1 || len(r.leaders(pb.West)) > 1 {
 		r.mixed += watchEvery
 	}
+	ruling := map[pb.Region]bool{}
 	for _, p := range r.processes {
 		if p.core == nil || p.machine.Failure != nil {
 			continue
@@ -58,6 +59,10 @@ func (r *run) watch() {
 		if v.HoldsLease && v.Standing.Term < r.latest[other] && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 			r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), r.latest[other])
 		}
+		ruling[p.region()] = ruling[p.region()] || v.HoldsLease && v.Standing.Ripe
+	}
+	if ruling[pb.East] && ruling[pb.West] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+		r.failf("each region holds a lease as the other's ruler")
 	}
 }
 

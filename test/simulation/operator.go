@@ -130,7 +130,7 @@ func (r *run) termOf(region pb.Region) (term uint64) {
 }
 
 // noteTie runs once a survivor, which knew of that term, has been given a true word. If both regions had been
-// down when they took over, nothing can tell them which was first. No more is promised then than after a false word.
+// down when they took over, nothing can tell them which was first. The earlier may then win.
 func (f *fault) noteTie(was uint64) {
 	const leftOutIfAbsent = 3
 	survivor := f.region.Other()
@@ -140,7 +140,7 @@ func (f *fault) noteTie(was uint64) {
 	}
 	f.absentIn[survivor] = term
 	if f.absentIn[f.region] >= term {
-		f.noteLasting(history.FalseWord, f.region)
+		f.noteLasting(history.Tie, f.region)
 	}
 }
 
