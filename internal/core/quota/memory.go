@@ -102,11 +102,11 @@ const (
 	waitingBytes = 7 << 10
 )
 
-// Weight returns the bytes to reserve for a request that had so many on the wire. They count twice, since
-// a write is also encoded for Raft or for another node. Fields that this node does not know are kept with
+// Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
+// a write is also encoded, and then put in a packet or a log. Fields that this node does not know are kept with
 // the request, and count like the rest.
 func Weight(request *pb.Request, encoded int) int {
-	weight := requestBytes + 2*encoded + itemBytes*len(request.GetCommit().GetOps()) + nameBytes*len(request.GetMove().GetTenants())
+	weight := requestBytes + 3*encoded + itemBytes*len(request.GetCommit().GetOps()) + nameBytes*len(request.GetMove().GetTenants())
 	if request.Token() != "" || request.GetReadLog() != nil {
 		weight += waitingBytes
 	}

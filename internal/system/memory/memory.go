@@ -62,9 +62,11 @@ func Cache(budget Bytes) Bytes { return divisible(budget) / 3 }
 // the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
 func Callers(budget Bytes) Bytes { return budget / 8 }
 
-// divisible is what Store and Cache take their shares of. From 512 MiB up that is the whole budget,
+// divisible is what Store and Cache take their shares of. From 768 MiB up that is the whole budget,
 // since what they leave of it is enough.
-func divisible(budget Bytes) Bytes { return min(budget, (budget-programBytes-workingBytes)*4/3) }
+func divisible(budget Bytes) Bytes {
+	return min(budget, (budget-programBytes-workingBytes-Callers(budget))*4/3)
+}
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
