@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -87,7 +89,20 @@ func newSiege(t *testing.T) *siege {
 	s.Must(err)
 	t.Cleanup(func() { _ = neighbour.Close() })
 	s.neighbour = neighbour.In(pb.East)
+	s.fillCaches(t)
 	return s
+}
+
+// fillCaches writes and reads more than a node can cache. A node that is new would have half of its budget to spare.
+func (s *siege) fillCaches(t *testing.T) {
+	const workload = `{"name": "fill", "tenants": 500, "records_per_tenant": 250, "value_bytes": {"median": 4000, "p99": 5000, "max": 6000},
+		"phases": [{"name": "fill", "seconds": 10, "writes_per_s": 100, "reads_per_s": 60000, "tenant_zipf": 0, "key_zipf": 0}]}`
+	path := filepath.Join(t.TempDir(), "fill.json")
+	s.Must(os.WriteFile(path, []byte(workload), 0o600))
+	bench := exec.CommandContext(t.Context(), harness.PlainBinary(t), "bench", "--cluster", filepath.Join(s.Dir, "cluster.json"), "--workload", path)
+	if output, err := bench.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 }
 
 // once makes one attempt, so that no retry hides a refusal.
