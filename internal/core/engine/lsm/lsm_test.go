@@ -12,6 +12,8 @@ import (
 
 func TestConformance(t *testing.T) { enginetest.Run(t, Open) }
 
+func BenchmarkShapes(b *testing.B) { enginetest.Benchmark(b, Open) }
+
 func open(t *testing.T) (*store, func(enginetest.Edit)) {
 	e, err := enginetest.Open(t, Open, vfs.NewMem(), "data")
 	if err != nil {
