@@ -40,3 +40,21 @@ The six lapses are one for each frozen node, and as long as the freeze less the 
 
 We had guessed that starving a region would cost it a short lease. It did not, though writes then took up to a second: the lease needs very little of a processor.
 What decides is how long a whole region can stand still, and one machine cannot tell us that.
+
+## What a short lease gains
+
+`homeport bench` on a new local cluster each time, with 40,000 tenants of one record, 1,000 writes and 3,000 reads a second, and a `kill_region` of East. The lengths took turns.
+
+| From East's death until all its tenants are writable | 2 s | 3 s | 5 s |
+|---|---|---|---|
+| Three runs | 3.0, 3.2, 3.1 s | 4.2, 4.4, 4.2 s | 6.9, 6.9, 6.4 s |
+
+No run gave a wrong answer or lost a write. Each takes the silence and 0.4 to 0.9 s more. None of this was measured at full size, or on separate machines.
+
+## The default stays at 5 s
+
+It meets the 8 s, and **misses the aim of 4 s.** Only a lease under 3 s reaches that, and at 2 s a region that stands still for three seconds is taken over.
+A death comes seldom, and then costs four seconds more. A false takeover strands acknowledged writes, which someone must reconcile, and we have no figures on how
+often a real region stalls. An operator who has them can set `--lease 2s`, and watch `homeport_lease_lapses`.
+
+With a default of 4 s every story in `internal/core` passed unchanged, but that would gain 1.2 s and still miss the aim. With 3 s, two failed.
