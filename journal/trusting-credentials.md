@@ -55,6 +55,8 @@ Revoking both would have locked the application out at the moment of healing.
   founders, and `TestRemovedFoundersDoNotFoundTheRegionAgain` saw them found a second region. Now only the time is kept.
 - Streams were already checked at each batch, but a unary or HTTP read that waited 30 s was not, and could show what was written after its
   caller was revoked. It is checked again before it is answered.
+- A region that was frozen for 2 to 5.4 s still had trust, and honoured a token that the other had revoked meanwhile, even for writes. Our story had frozen it for 10 s.
+  A node now drops its trust when it has not run for a second, and ignores the grants that it asked for before. A shorter freeze still passes for delay on the link.
 
 ## What no design can close
 

@@ -105,6 +105,21 @@ func TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAFreezeShorterThanTrustHidesNoRevocation(t *testing.T) {
+	for i, lasts := range []time.Duration{1100 * time.Millisecond, 2 * time.Second, 3 * time.Second, 4600 * time.Millisecond} {
+		t.Run(lasts.String(), func(t *testing.T) {
+			c := withCredentials(t, 4)
+			c.Run(time.Duration(i) * 130 * time.Millisecond)
+			c.freeze(east)
+			c.must(west, revokeCredential("stolen"))
+			c.Run(lasts)
+			c.thaw(east)
+			c.watchCredentials(c.nodes[east], 2*time.Second)
+			c.expectVerdict(c.nodes[east], "good", "honoured")
+		})
+	}
+}
+
 func TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor(t *testing.T) {
 	c := withCredentials(t, 3)
 	old := c.disks(east)

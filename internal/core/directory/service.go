@@ -64,8 +64,11 @@ type Service struct {
 	status    replica.Status
 	steward   *steward // nil unless leading
 
-	trustedUntil atomic.Int64 // an Instant; see trust.go
-	alone        func() bool
+	// See trust.go. The first two are Instants.
+	trustedUntil, ranAt atomic.Int64
+	// voidUntil is the latest end of any grant that was asked for before this node last froze.
+	voidUntil machine.Instant
+	alone     func() bool
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.
@@ -105,6 +108,7 @@ func (s *Service) Start(host *replica.Host) {
 }
 
 func (s *Service) tick() {
+	s.noticeFreeze()
 	s.agent.tick()
 	s.convener.tick()
 	if s.steward != nil {

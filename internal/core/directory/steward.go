@@ -40,6 +40,7 @@ type steward struct {
 func newSteward(s *Service) *steward {
 	s.m.Log().Info("leading the directory")
 	st := &steward{Service: s, began: s.m.Now(), called: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
+	s.noticeFreeze()
 	st.grantor.until = machine.Instant(s.trustedUntil.Load())
 	if own := s.near.chart; st.doubting() {
 		st.census = census{recalled: own, remembered: own.Version, rememberedAt: st.began}

@@ -18,6 +18,8 @@ const (
 	// farWait is how long a steward that is catching up on credentials listens for the other region
 	// before it takes the link to be cut.
 	farWait = 2 * time.Second
+	// frozenAfter is how long a node may go without a tick before it drops its trust in its credentials.
+	frozenAfter = time.Second
 	// loadWindow is the time over which a node counts the requests that its copies serve.
 	loadWindow = time.Minute
 )

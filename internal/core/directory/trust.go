@@ -17,6 +17,8 @@ import (
 //     From then on no node of the region honours the old secret.
 //  3. A steward renews trust that is still running. If it has lapsed the region may have been away, and
 //     a secret revoked in the other region meanwhile, so the steward catches up before it grants again.
+//  4. A node that was frozen drops its trust, though it has not run out. The other region does not wait
+//     for this one before it acknowledges a revocation.
 
 // grantor is the steward's part in that.
 type grantor struct {
@@ -53,14 +55,32 @@ func (s *Service) SetAlone(alone func() bool) { s.alone = alone }
 // Credential returns the credential whose secret has this hash, or nil if it is unknown or revoked.
 // The answer means nothing unless trusted is true. Safe from any goroutine.
 func (s *Service) Credential(secretHash [32]byte) (_ *credential, trusted bool) {
-	// Trust is stored after the list that it was granted for, so it is loaded first.
+	// Trust is stored after the list that it was granted for, and dropped before ranAt moves on,
+	// so they are loaded in the opposite order.
+	ranAt := machine.Instant(s.ranAt.Load())
 	until := machine.Instant(s.trustedUntil.Load())
-	return s.view.Load().credentials[secretHash], s.m.Now() < until
+	return s.view.Load().credentials[secretHash], s.m.Now() < min(until, ranAt.Add(frozenAfter))
+}
+
+// noticeFreeze must come before anything that takes or grants trust, since messages that waited
+// through a freeze may be handled before the first tick.
+func (s *Service) noticeFreeze() {
+	now, ranAt := s.m.Now(), machine.Instant(s.ranAt.Load())
+	if ranAt != 0 && now.Sub(ranAt) >= frozenAfter {
+		s.trustedUntil.Store(0)
+		s.voidUntil = ranAt.Add(tick + trustLength(len(s.known())))
+		if st := s.steward; st != nil {
+			st.grantor.until, st.grantor.catchUp = 0, nil
+		}
+	}
+	s.ranAt.Store(int64(now))
 }
 
 // trust takes a grant. The node's list must already be the one that came with it.
 func (a *agent) trust(until int64) {
-	a.trustedUntil.Store(max(a.trustedUntil.Load(), until))
+	if a.noticeFreeze(); machine.Instant(until) > a.voidUntil {
+		a.trustedUntil.Store(max(a.trustedUntil.Load(), until))
+	}
 }
 
 // renewTrust extends what the steward may grant, once a beat, and at every tick while it catches up.
@@ -74,6 +94,7 @@ func (st *steward) renewTrust(asked machine.Instant) {
 		if g.renewing = false; err != nil || !st.current() {
 			return
 		}
+		st.noticeFreeze()
 		now := st.m.Now()
 		switch {
 		case now < g.until:
@@ -113,6 +134,7 @@ func (st *steward) updateAll() {
 
 // grant returns until when, by its own clock, a node may trust the published credentials, or zero.
 func (st *steward) grant(c *contact) int64 {
+	st.noticeFreeze()
 	now := st.m.Now()
 	left := st.grantor.until.Sub(now)
 	if left <= 0 || !st.publishedAll() {
