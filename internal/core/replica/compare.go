@@ -52,6 +52,12 @@ func (g *Group) compare() {
 		return
 	}
 	p := g.picture()
+	if g.compared && g.host.Vouched() && slices.ContainsFunc(p.voters, g.answeredAndDied) {
+		// Say c reported the longest log and was then destroyed. Its report would keep the floor above
+		// a and b for ever, and neither could lead. So they compare afresh, without it.
+		g.suspect()
+		return
+	}
 	if len(p.voters) == 0 && g.found() {
 		p = g.picture()
 	}
@@ -72,6 +78,10 @@ func (g *Group) compare() {
 		g.beginEra(present)
 	}
 	g.conclude(p, without(present, g.host.name))
+}
+
+func (g *Group) answeredAndDied(node string) bool {
+	return node != g.host.name && g.answer(node) != nil && !g.host.Up(node)
 }
 
 // eraseIfLeftOut erases a replica that compared logs in good faith, if the group has since restarted

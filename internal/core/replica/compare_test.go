@@ -130,6 +130,19 @@ func TestVouchingGoesOnWithoutTheThird(t *testing.T) {
 	c.settle()
 }
 
+func TestVouchingGoesOnWithoutAVoterThatReportedAndDied(t *testing.T) {
+	c, before := strandWrite(t)
+	a, b := c.node("a"), c.node("b")
+	c.start(a)
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.compared })
+	c.kill(a)
+	c.wantWaiting(b)
+	c.forget(0, before)
+	b.owed[0] = before
+	b.host.VouchDisks()
+	c.write(5)
+}
+
 func TestVouchingKeepsAVoterThatJoinedWhileTheCopyWasAway(t *testing.T) {
 	c := running(t, 4, 1)
 	c.settle()
