@@ -139,6 +139,16 @@ Seed 7716: one of a shard's copies was being sent again, a second's machine was 
 a lone copy while any node is silent, since it may be a relic. So the shard stayed without a leader, even once the operator had vouched for the
 disks: that word reached the copies and not the directory. Now it reaches both, and a lone copy is placed if most of its voters are running.
 
+## Two more, from a sweep of little else than rivals and vouches
+
+**The only copy was in the inbox.** A ruler on empty disks gives way where the other region has trimmed entries that it lacks, but we looked only at that region's outbox.
+West had received East's records in a snapshot, East lost its disks and was falsely vouched for, and West was re-seeded: 289 entries were gone, and not in the ledger.
+The seed failed as an understated lag, and we first took it for a fault of the judge. Printing both logs' bounds at the re-seed showed otherwise. Our first story missed its planted bug,
+since a short retention trims the outbox too. `model/reseed.pml` trims only outboxes, so it could not have found this.
+
+**A dead voter's report.** A replica reported the longest log and was then destroyed. The other two kept its report, and so a floor that neither could reach, even after `vouch disks`.
+On that word they now compare logs afresh.
+
 ## Not mended
 
 - **Between rivals an epoch can go down.** With two sites, each region's lease lapses, and each in turn is truly told that the other is down. Both leave a term out, so both take

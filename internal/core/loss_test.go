@@ -62,6 +62,26 @@ func (c *cluster) takeOverFromEmptyDisks(wiped pb.Region) {
 	c.Run(10 * time.Second)
 }
 
+// West has its own log whole. It lacks entries only of East's, whose records came to it in a snapshot.
+func TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.LogBudgetBytes = 1000 })
+	c.create("acme", west)
+	c.kill(west)
+	c.awaitOwner("acme", east)
+	kept := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	for i := range 30 {
+		c.must(east, put("acme", "b", noise(i, 1000), ""))
+		c.Run(time.Second)
+	}
+	c.bringBack(west)
+	c.takeOverFromEmptyDisks(east)
+	c.start(west)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the record", string(c.must(region, get("acme", "a", kept)).GetGet().Value), "1")
+	}
+}
+
 func TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	for _, wiped := range []pb.Region{east, west} {

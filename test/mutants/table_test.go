@@ -81,6 +81,21 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion"},
 	},
 	{
+		"re-seed the only copy of the writes that empty disks once made",
+		[]edit{{"ownership/meet.go", " || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed", ""}},
+		catcher{"internal/core", "TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites"},
+	},
+	{
+		"keep the floor of a voter that was vouched to be gone",
+		[]edit{{"replica/compare.go", "if g.compared && g.host.Vouched() &&", "if false &&"}},
+		catcher{"internal/core/replica", "TestVouchingGoesOnWithoutAVoterThatReportedAndDied"},
+	},
+	{
+		"trust credentials through a short freeze",
+		[]edit{{"directory/timing.go", "frozenAfter = time.Second", "frozenAfter = time.Hour"}},
+		catcher{"internal/core", "TestAFreezeShorterThanTrustHidesNoRevocation"},
+	},
+	{
 		"re-seed the only copy from empty disks",
 		[]edit{{"ownership/meet.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
 		catcher{"internal/core", "TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy"},

@@ -98,7 +98,11 @@ func (a *Account) yieldsTo(b *Account) bool {
 	return a.Phase == Phase_PHASE_SOUND && a.CutOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
 }
 
-func (a *Account) trimmedPast(b *Account) bool { return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed }
+// trimmedPast reports whether a's records are the only copy of some entries, of either log. Say East writes, West
+// trims those entries from its inbox, and East takes over on empty disks. A salvage could not save them.
+func (a *Account) trimmedPast(b *Account) bool {
+	return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed
+}
 
 // lacks reports whether the logs cannot bring this shard level with its twin: it has forgotten
 // entries of its own that the twin has, or needs entries that the twin has trimmed.
