@@ -51,3 +51,19 @@ and each batch that was applied had all their tokens parsed again. They are now 
 
 Dropping records that are overwritten later in a batch, and larger batches when behind. A checkpoint already keeps only a key's last value, over many seconds,
 and a larger batch only holds the loop for longer.
+
+## A slow link is not a lost batch (2027-01-04)
+
+An audit gave a returning region 12 MB to fetch over 10 Mbit/s, which is under 10 s of link. After 72 s, 140 of 144 entries were
+still missing, and ten shards were reported as stalled. Three rules had each taken a queue for a fault:
+
+- A stream sent its whole window again after 2 s without an acknowledgement, though it was only waiting behind the other
+  shards on the same connection. Now it sends an empty batch behind the rest, and goes back only if the receiver reports a gap.
+  It does the same after a silence, unless the other shard has a new leader.
+- The receiver reported a repeated batch as a gap, which caused more repeats. Now it skips it.
+- A shard that received nothing for a while changed leaders, and the new one sent everything again. Now a shard is not stalled
+  while other shards' entries arrive from the same node. Envelopes end at 128 KiB and not at 1 to 3 MiB, so that they do keep arriving.
+
+`TestABacklogCrossesASlowLinkOnce` sends 12 MB at 512 KiB/s on simulated machines, and every byte now crosses once. We did not try a
+timeout that adapts to the link, since a connection keeps order and the receiver can know what a timer only guesses.
+One entry that needs over 6 s to cross, such as 4 MB at 5 Mbit/s, still looks like a stall.

@@ -348,6 +348,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
 	},
 	{
+		"take a slow link for a lost batch",
+		[]edit{{"mirror/send.go", "askAfter {\n\t\ts.askForGap()", "askAfter {\n\t\ts.rewind(s.delivered + 1)\n\t\ts.peer.data.Kick()"}},
+		catcher{"internal/core", "TestABacklogCrossesASlowLinkOnce"},
+	},
+	{
 		"go on leading a shard that is stalled",
 		[]edit{{"mirror/stall.go", "return mr.unreached(id) + 1", "return mr.unreached(id)"}},
 		catcher{"internal/core", "TestAShardThatStaysStalledTriesOtherLeaders"},

@@ -72,5 +72,6 @@ func (s *stream) follow(leader *peer) {
 		s.m.Soon(func() { s.mirror.far.GiveUp(old.address) })
 	}
 	s.attach(leader)
+	s.rewind(0) // what is in flight went to another; its first word says where to start
 	s.agreed = false
 }

@@ -11,8 +11,9 @@ import (
 
 const (
 	// envelopeGap is what the link may add to lag under load, to save packets and commits.
-	envelopeGap   = 10 * time.Millisecond
-	envelopeBytes = 1 << 20
+	envelopeGap = 10 * time.Millisecond
+	// envelopeBytes is small enough that even on a slow link the receiver sees envelopes keep arriving.
+	envelopeBytes = 128 << 10
 	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
 	beatSlack = 200 * time.Millisecond
 	// silentAfter is less than the silence after which a leader is replaced, so its successor finds it silent.
@@ -36,6 +37,8 @@ type peer struct {
 	// reachedAt is when the latest probe that it has answered was sent.
 	reachedAt machine.Instant
 	heard     machine.Instant
+	// poured is when the latest envelope with a full batch's worth of bytes came from it.
+	poured machine.Instant
 	// catchingUp is what the node last said of itself.
 	catchingUp bool
 	// newest is the clock of the newest envelope from it.
@@ -75,12 +78,14 @@ func (p *peer) sendData() {
 			s.introduced, envelope.Hellos = true, append(envelope.Hellos, s.hello(true))
 		}
 		beat := s.beat()
-		beat.Batches = s.ship()
 		envelope.Beats = append(envelope.Beats, beat)
-		size += beat.SizeVT()
-		if size > envelopeBytes {
-			p.send(machine.TopicMirror, envelope)
-			envelope, size = &mirrorpb.Envelope{}, 0
+		for _, batch := range s.ship() {
+			if size >= envelopeBytes {
+				p.send(machine.TopicMirror, envelope)
+				beat = s.beat()
+				envelope, size = &mirrorpb.Envelope{Beats: []*mirrorpb.Beat{beat}}, 0
+			}
+			beat.Batches, size = append(beat.Batches, batch), size+batch.SizeVT()
 		}
 	}
 	if len(envelope.Beats) > 0 {
@@ -132,6 +137,9 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	}
 	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
 	p.heard = now
+	if len(body) >= batchBytes {
+		p.poured = now
+	}
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
 	var echo machine.Instant

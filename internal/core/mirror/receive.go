@@ -67,6 +67,9 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			return
 		}
 		expected := s.expected()
+		if batch.First+uint64(len(batch.Entries)) <= expected {
+			continue // it has nothing new, and a gap would have the sender repeat what is on its way
+		}
 		if batch.First != expected || s.heldSize > heldBytes {
 			s.gap = &mirrorpb.Gap{Attempt: b.Attempt, Expected: expected}
 			s.peer.data.Kick()

@@ -21,11 +21,12 @@ const (
 	fetchBytes = 4 * batchBytes
 	// shortBacklog is the entries that a change of leader may leave. They are sent and taken like new ones.
 	shortBacklog = 1024
-	resendAfter  = 2 * time.Second
+	// askAfter is how long a stream waits for an acknowledgement before it asks whether anything was lost.
+	askAfter = 2 * time.Second
 )
 
-// sender ships the outbox. It sends ahead of acknowledgements, and goes back when the twin reports a
-// gap or goes quiet. It never skips: the twin takes only the next offset.
+// sender ships the outbox. It sends ahead of acknowledgements, and goes back only when the twin
+// reports a gap or has a new leader. It never skips: the twin takes only the next offset.
 type sender struct {
 	// delivered is how far the twin's inbox is known to reach, and next is the first offset not yet sent.
 	delivered, next uint64
@@ -78,8 +79,10 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		s.mirror.Met(s.shard.ID)
 	}
 	s.delivered = end
-	if !was || s.next <= end {
+	if s.next <= end {
 		s.rewind(end + 1)
+	} else if !was {
+		s.askForGap()
 	}
 	for len(s.flights) > 0 && s.flights[0].last <= end {
 		s.flying -= s.flights[0].size
@@ -115,12 +118,24 @@ func (s *stream) rewind(to uint64) {
 	s.next, s.flights, s.flying, s.fetched, s.progressed = to, nil, 0, nil, s.m.Now()
 }
 
-func (s *stream) resend() {
+// watchFlights runs at every pulse.
+func (s *stream) watchFlights() {
 	s.release()
 	if !s.flowing() {
-		s.agreed = false // whatever is in flight may be lost; start from the twin's next word
-	} else if s.next > s.delivered+1 && s.m.Now().Sub(s.progressed) > resendAfter {
-		s.rewind(s.delivered + 1)
+		s.agreed = false // until the twin's next word
+	} else if s.m.Now().Sub(s.progressed) > askAfter {
+		s.askForGap()
+	}
+}
+
+// askForGap sends an empty batch behind all that is in flight. If any of that was lost, the twin reports a gap.
+//
+// Silence alone is no reason to send entries again. Say twelve streams have 1 MB each on a link that carries
+// 1 MB a second. The last waits 12 s for its acknowledgement. If each sent its megabyte again every 2 s, the
+// queue would grow six times as fast as it drained, and hold nothing but repeats.
+func (s *stream) askForGap() {
+	if s.next > s.delivered+1 {
+		s.fetched, s.progressed = append(s.fetched, &shardpb.Batch{First: s.next}), s.m.Now()
 		s.peer.data.Kick()
 	}
 }

@@ -46,7 +46,9 @@ type stall struct {
 	referredAt machine.Instant
 }
 
-func (s *stream) starved() bool { return s.m.Now().Sub(s.fedAt) >= starvedAfter }
+// starved reports whether entries are owed and none arrives. While other shards' entries pour in from the
+// same node, the path is sound and this shard's only wait their turn. A new leader would send them all again.
+func (s *stream) starved() bool { return s.m.Now().Sub(max(s.fedAt, s.peer.poured)) >= starvedAfter }
 
 // stalled reports whether the path to the peer shard is at fault. A peer shard that is merely slow, or
 // that has no leader, is not stalled: another leader here would do no better.

@@ -130,7 +130,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	}
 	s.markOutbox()
 	s.watchStall(standing.LinkUp)
-	s.resend()
+	s.watchFlights()
 	s.tend(standing)
 	s.reseed()
 	s.mergeLosses()
