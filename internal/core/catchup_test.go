@@ -155,3 +155,43 @@ func greeting(topic machine.Topic, body []byte) bool {
 	var e mirrorpb.Envelope
 	return (topic == machine.TopicMirror || topic == machine.TopicMirrorBeat) && e.UnmarshalVT(body) == nil && len(e.Hellos) > 0
 }
+
+// returnFromAFreeze leaves East deposed, with an old record and none of West's entries.
+func (c *cluster) returnFromAFreeze() {
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+	c.converge()
+	c.freeze(east)
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", "2", ""))
+	c.holdBacklog()
+	c.thaw(east)
+	c.Run(10 * time.Second)
+}
+
+func TestARegionThatWasFrozenPassesItsReadsOnWhileItCan(t *testing.T) {
+	c := newCluster(t)
+	c.returnFromAFreeze()
+	for _, n := range c.nodes[east] {
+		c.readsFrom(west, n, get("acme", "a", ""), "2")
+	}
+	c.cut()
+	c.readsFrom(pb.Region_REGION_UNSPECIFIED, c.next(east), get("acme", "a", ""), "1")
+	equal(c, "the nodes to avoid", c.avoidedNodes(east), 0)
+}
+
+func TestADeposedRegionThatRefusesReadsIsAvoidedInACut(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", "1", ""))
+	c.holdBacklog()
+	c.start(east)
+	c.Run(10 * time.Second)
+	c.cut()
+	c.Run(5 * time.Second)
+	equal(c, "that the read is refused", c.do(east, get("acme", "a", "")).GetError() != nil, true)
+	equal(c, "the nodes to avoid", c.avoidedNodes(east), 3)
+	equal(c, "the survivor's nodes to avoid", c.avoidedNodes(west), 0)
+}

@@ -38,7 +38,7 @@ func (r *Router) reviewAdvice() {
 			r.m.After(recheckPeriod, func() { a.rechecking = false })
 		})
 	}
-	a.avoid.Store(a.regionBehind && r.Mirror.RemoteIsCurrent() || r.showsNothing())
+	a.avoid.Store(a.regionBehind && r.Mirror.RemoteIsCurrent() || r.showsNothing() || r.withholdsAsDeposed())
 }
 
 // showsNothing reports whether this node has replicas and none may be read, as when its region has
@@ -51,4 +51,16 @@ func (r *Router) showsNothing() (nothing bool) {
 		nothing = true
 	}
 	return nothing
+}
+
+// withholdsAsDeposed reports whether a replica on this node refuses reads that the other region, having
+// taken over, can answer. Clients do better there even if this node cannot reach it.
+func (r *Router) withholdsAsDeposed() bool {
+	deposed := r.Lease.Standing().Deposed == r.region
+	for s := range r.Copies {
+		if a := s.Account(); (deposed || a.CatchingUp()) && (!a.Readable() || a.Regaining()) {
+			return true
+		}
+	}
+	return false
 }

@@ -58,6 +58,7 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 		r.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.pass(j, s, response)
+	case answer == shard.Outdated && r.passRemote(j, response):
 	case answer == shard.Unfit:
 		r.considerUnfit(j, s, response)
 	default:

@@ -17,9 +17,9 @@ func unreadable(a *ownership.Account) *pb.Error {
 func (r *reading) serve(request *pb.Request) *pb.Response {
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
-		return r.getRecord(body.Get)
+		return r.weighRecords(r.getRecord(body.Get))
 	case *pb.Request_List:
-		return r.listRecords(body.List)
+		return r.weighRecords(r.listRecords(body.List))
 	case *pb.Request_GetTenant:
 		return r.getTenant(body.GetTenant)
 	case *pb.Request_ReadLog:
@@ -37,6 +37,15 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 	default:
 		return pb.Errorf(pb.Code_CODE_INVALID, "that is not a read of a shard").Response()
 	}
+}
+
+// weighRecords marks what a deposed shard shows after a freeze. It has lost nothing that it showed, so it
+// may answer, but its records are as old as the outage is long.
+func (r *reading) weighRecords(response *pb.Response) *pb.Response {
+	if r.answer == Final && r.view.CatchingUp() {
+		r.answer = Outdated
+	}
+	return response
 }
 
 // admit returns a tenant, and a row of it that the store has reached, once the token is satisfied.

@@ -20,6 +20,9 @@ const (
 	Provisional
 	// Keyless is like Early, but the token was made with no key that the leader has, so the read may not wait.
 	Keyless
+	// Outdated is for the client only if the other region cannot be asked: that has taken the tenant over,
+	// and the copy has yet to apply the takeover.
+	Outdated
 	// Unfit is a refusal; another copy, or this one later, may do better.
 	Unfit
 )
