@@ -67,7 +67,7 @@ processes:
 	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v /simulation)
 
 ## To attack it harder. See docs/testing.md.
-.PHONY: simulate torture audit mutants fuzz model schemathesis alerts
+.PHONY: simulate simulate-load torture audit mutants fuzz model schemathesis alerts
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -76,6 +76,13 @@ simulate: SEEDS ?= 1000
 simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestSeeds$$' -v \
 		-from $(FROM) -seeds $(SEEDS) $(if $(SEED),-seed $(SEED) -tenant '$(TENANT)')
+
+# Long outages of busy simulated clusters, whose work takes processor time.
+simulate-load: FROM ?= 1
+simulate-load: SEEDS ?= 120
+simulate-load:
+	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestRecoveryUnderLoad$$' -v \
+		-from $(FROM) -loaded $(SEEDS) $(if $(SEED),-seed $(SEED))
 
 # Seeded, overlapping faults on real processes. MODE is witness, two-sites or both.
 torture: DURATION ?= 10m

@@ -99,6 +99,9 @@ func (r *run) config(p *process) core.Config {
 func (r *run) start(p *process) {
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
+	if r.charged && p != r.witness {
+		m.Processor = processorOf(p)
+	}
 	if p.pauses > 0 {
 		m.Pause()
 	}
@@ -188,7 +191,7 @@ func (r *run) allReady() error {
 		if p.machine.Failure != nil {
 			r.failf("%s stopped itself: %w", p.name, p.machine.Failure)
 		}
-		if !p.core.Ready() {
+		if !p.core.Ready() || p.core.Avoided() {
 			return fmt.Errorf("%s is not ready", p.name)
 		}
 	}

@@ -75,8 +75,13 @@ type run struct {
 }
 
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
-func Run(seed uint64, logs slog.Handler) (result Result) {
-	r := newRun(seed, logs)
+func Run(seed uint64, logs slog.Handler) Result {
+	r := newRun(seed, logs, drawSetting)
+	return r.through(r.suffer)
+}
+
+// through forms the cluster, puts it through an ordeal, and judges it.
+func (r *run) through(ordeal func()) (result Result) {
 	result = Result{Setting: r.String(), History: r.history}
 	defer func() {
 		if p := recover(); p != nil {
@@ -87,7 +92,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
 	}()
 
-	for _, part := range []func(){r.form, r.suffer, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe} {
+	for _, part := range []func(){r.form, ordeal, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe} {
 		if part(); len(r.errs) > 0 {
 			return result
 		}
@@ -98,7 +103,7 @@ func Run(seed uint64, logs slog.Handler) (result Result) {
 	return result
 }
 
-func newRun(seed uint64, logs slog.Handler) *run {
+func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run {
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
@@ -110,8 +115,10 @@ func newRun(seed uint64, logs slog.Handler) *run {
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
 	r.log = r.world.Log()
-	r.setting = drawSetting(r.plan)
-	r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
+	r.setting = draw(r.plan)
+	if !r.charged {
+		r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
+	}
 	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
 	r.leasePlan = rand.New(rand.NewPCG(seed, 42))
 	r.leases = drawLeases(r.leasePlan)

@@ -25,6 +25,9 @@ type setting struct {
 	// leases is the lengths that a node may have. It draws one at every start.
 	leases []lease.Length
 
+	// charged says that work takes processor time.
+	charged bool
+
 	// duration is how long faults go on starting, and faultGap the mean time between two.
 	duration, faultGap time.Duration
 	// requestGap is the mean time between a region's requests.

@@ -19,6 +19,7 @@ import (
 var (
 	from   = flag.Uint64("from", 1, "the first seed")
 	seeds  = flag.Uint64("seeds", 20, "how many seeds to run")
+	loaded = flag.Uint64("loaded", uint64(len(outages)), "how many seeds to run under load")
 	replay = flag.Uint64("seed", 0, "run only this seed, with the nodes' logs")
 	tenant = flag.String("tenant", "", "with -seed, also print this tenant's timeline")
 )
@@ -38,6 +39,21 @@ func TestSeeds(t *testing.T) {
 		list = append(list, *from+i)
 	}
 	runAll(t, list)
+}
+
+func TestRecoveryUnderLoad(t *testing.T) {
+	first, count, logs := *from, *loaded, slog.DiscardHandler
+	if *replay != 0 {
+		first, count, logs = *replay, 1, slog.NewTextHandler(os.Stdout, nil)
+	}
+	for seed := first; seed < first+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := RunUnderLoad(seed, logs); result.Err != nil {
+				t.Errorf("replay it with: make simulate-load SEED=%d\n%s\n%v", seed, result.Setting, result.Err)
+			}
+		})
+	}
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {

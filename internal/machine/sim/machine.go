@@ -18,6 +18,8 @@ type Machine struct {
 	TimerLag time.Duration
 	// WallError is how far the calendar is wrong, on top of the error that every life starts with.
 	WallError time.Duration
+	// Processor, if set, makes the machine's work take time. Otherwise all of it is instant.
+	Processor *Processor
 
 	world    *World
 	self     machine.Sender
@@ -72,6 +74,9 @@ func (m *Machine) Pause() { m.paused = true }
 func (m *Machine) Resume() {
 	held := m.held
 	m.paused, m.held = false, nil
+	if m.Processor != nil {
+		m.Processor.work(m)
+	}
 	for _, f := range held {
 		m.run(f)
 	}
@@ -85,16 +90,22 @@ func (m *Machine) run(f func()) {
 	case m.dead:
 	case m.paused:
 		m.held = append(m.held, f)
+	case m.Processor != nil:
+		m.Processor.enqueue(m, f)
 	default:
-		defer func() {
-			if m.Failure != nil {
-				if r := recover(); r != nil && r != (failed{}) {
-					panic(r)
-				}
-			}
-		}()
-		f()
+		m.execute(f)
 	}
+}
+
+func (m *Machine) execute(f func()) {
+	defer func() {
+		if m.Failure != nil {
+			if r := recover(); r != nil && r != (failed{}) {
+				panic(r)
+			}
+		}
+	}()
+	f()
 }
 
 func (m *Machine) schedule(d time.Duration, f func()) { m.world.schedule(d, m, f) }

@@ -1,0 +1,37 @@
+package sim
+
+import "time"
+
+// Processor is a machine's one core. It runs events in the order of their arrival, on the loop or off
+// it, and is busy after each for as long as that would have taken. So a machine can be overloaded, and
+// work that is wasted delays work that is not.
+type Processor struct {
+	// PerEvent is what any message, timer or piece of work costs.
+	PerEvent time.Duration
+	// Spent returns what the process's work has cost so far beyond that, such as its reads of a store.
+	Spent func() time.Duration
+
+	queue   []func()
+	busy    bool
+	charged time.Duration
+}
+
+func (p *Processor) enqueue(m *Machine, f func()) {
+	p.queue = append(p.queue, f)
+	p.work(m)
+}
+
+func (p *Processor) work(m *Machine) {
+	if p.busy || len(p.queue) == 0 || m.dead || m.paused {
+		return
+	}
+	f := p.queue[0]
+	p.queue[0], p.queue, p.busy = nil, p.queue[1:], true
+	m.execute(f)
+	spent := p.Spent()
+	m.world.After(p.PerEvent+max(spent-p.charged, 0), func() {
+		p.busy = false
+		p.work(m)
+	})
+	p.charged = spent
+}
