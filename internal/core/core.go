@@ -76,7 +76,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {
-		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp}
+		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),

@@ -10,7 +10,7 @@
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
 // The second and the last use spare capacity. The second has a pace, which follows the latency of the
-// first (comfort.go). The last has a fixed share of every round of Raft (share.go).
+// first (comfort.go). The last has a share of every round of Raft (share.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
@@ -55,24 +55,27 @@ type Control struct {
 	writes     writes
 	comfort    comfort
 
-	window    Cost
-	capacity  float64 // the highest recent throughput, a second
-	finished  Cost    // since the last review
-	contended bool    // since then, something found a window full or a pace spent
-	strained  bool
-	reviewed  machine.Instant
-	wrote     machine.Instant // when a client's write last asked to be admitted
+	window, share Cost
+	applying      time.Duration // as of the last review
+	capacity      float64       // the highest recent throughput, a second
+	finished      Cost          // since the last review
+	contended     bool          // since then, something found a window full or a pace spent
+	strained      bool
+	reviewed      machine.Instant
+	wrote         machine.Instant // when a client's write last asked to be admitted
 }
 
 // Conditions is what admission must be told of its node.
 type Conditions struct {
 	// Strained says that the store is falling behind, and Cut that the link is down.
 	Strained, Cut bool
+	// Applying is the time that the node has spent so far on applying what it proposed.
+	Applying time.Duration
 }
 
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
-	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
+	c := &Control{m: m, conditions: conditions, window: leastWindow, share: mostShare, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
 	c.writes = writes{control: c, tenants: map[string]*tenant{}, probations: map[string]*probation{}, excess: c.pacedLane()}
@@ -89,9 +92,10 @@ func (c *Control) finish(cost Cost) {
 	}
 	c.capacity = max(c.capacity*capacityDecay, float64(c.finished)/elapsed.Seconds())
 	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
+	conditions := c.conditions()
+	c.share, c.applying = shareAt(c.finished, conditions.Applying-c.applying), conditions.Applying
 	c.finished, c.reviewed = 0, now
 
-	conditions := c.conditions()
 	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained
 	if c.strained {

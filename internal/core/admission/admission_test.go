@@ -34,7 +34,10 @@ func newNode() *node {
 func (n *node) work(cost Cost, done func()) {
 	now := n.world.Now()
 	n.free = max(n.free, now) + time.Duration(cost)*n.perUnit
-	n.world.After(n.free-now+n.world.Between(n.roundTrip/2, n.roundTrip*3/2), done)
+	n.world.After(n.free-now+n.world.Between(n.roundTrip/2, n.roundTrip*3/2), func() {
+		n.conditions.Applying += time.Duration(cost) * n.perUnit
+		done()
+	})
 }
 
 // traffic is writes that arrive at random, whether or not earlier ones were answered.
@@ -216,6 +219,7 @@ func TestOthersHardlyFeelWhatUsesSpareCapacity(t *testing.T) {
 	for name, start := range map[string]func(*node) *traffic{
 		"a flood":      func(n *node) *traffic { return n.offer("hog", 1, 2*capacity, 1) },
 		"bulk imports": func(n *node) *traffic { return n.offer("hog", 4, 2*capacity/100, 100) },
+		"a drain":      (*node).drain,
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode()

@@ -2,23 +2,30 @@ package admission
 
 import "time"
 
-// What can wait has no pace. It may have a fixed amount under way, its share, and starts more as that is
+// What can wait has no pace. It may have a small amount under way, its share, and starts more as that is
 // applied. So it gets one share for each round of Raft, and a client's write, which takes one round too,
 // never waits behind more than one. Whatever slows the rounds slows it in proportion: clients' load, a slow
-// follower, a busy disk. Nothing is learned, so nothing that has happened earlier can hold it back.
+// follower, a busy disk. No latency is learned, so nothing that has happened earlier can hold it back.
 const (
-	// share is about two milliseconds of a loop. At a round of 6 ms that is 40,000 entries a second.
-	share Cost = 256
+	// The share is what the node applies in shareTime. The most is 40,000 entries a second at a round of
+	// 6 ms, and more was no faster for its price. The least is one batch of the link.
+	shareTime                  = 2500 * time.Microsecond
+	leastShare, mostShare Cost = 64, 256
 	// strainedSlowing is how many times slower it goes while the store falls behind, which rounds do not show.
 	strainedSlowing = 4
 	// longestRest keeps a round that was stalled from being multiplied.
 	longestRest = time.Second
 )
 
+// shareAt returns the share of a node that took so long to apply some work.
+func shareAt(work Cost, took time.Duration) Cost {
+	return min(max(Cost(int64(work)*int64(shareTime)/int64(max(took, 1))), leastShare), mostShare)
+}
+
 // window is what the lane may have under way. With no client to yield to, that is all that the node can do.
 func (l *Lane) window() Cost {
 	if l.yields && l.control.clientsWrite() {
-		return share
+		return l.control.share
 	}
 	return l.control.window
 }
@@ -30,7 +37,7 @@ func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
 func (l *Lane) rest(cost Cost) {
 	slowing := 1.0
 	if l.control.clientsWrite() {
-		slowing = max(1, float64(cost)/float64(share))
+		slowing = max(1, float64(cost)/float64(l.control.share))
 	}
 	if l.control.strained {
 		slowing *= strainedSlowing

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
@@ -17,6 +19,7 @@ type applyJob struct {
 
 	applied *replicapb.Applied
 	entries []Entry
+	took    time.Duration
 	err     error
 }
 
@@ -42,6 +45,9 @@ func (h *Host) apply(jobs []*applyJob) {
 	h.saveLargest()
 }
 
+// Applying returns the time spent so far on applying the entries of groups that this node led.
+func (h *Host) Applying() time.Duration { return h.applying }
+
 // run may be off the loop, which waits for it.
 func (j *applyJob) run() {
 	g := j.group
@@ -62,10 +68,11 @@ func (j *applyJob) run() {
 
 	j.err = g.settleErr
 	if j.err == nil && len(j.entries) > 0 {
-		b := g.keys.Batch()
+		b, began := g.keys.Batch(), g.host.m.Now()
 		if j.err = g.state.Apply(b, j.entries); j.err == nil {
 			b.Commit()
 		}
+		j.took = g.host.m.Now().Sub(began)
 	}
 }
 
@@ -84,6 +91,7 @@ func (j *applyJob) finish() {
 	}
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
+		g.host.applying += j.took
 	}
 	g.log.release(g.applied.Index)
 	if len(j.entries) > 0 {

@@ -59,11 +59,12 @@ type Host struct {
 	retiring     bool
 	keepLogUntil ticks
 
-	groups  map[GroupID]*Group
-	sorted  []*Group // replaced, never changed, so that it can be ranged over while groups come and go
-	touched []*Group // for the next turn
-	awake   []*Group // for the next tick
-	turnDue bool
+	groups   map[GroupID]*Group
+	sorted   []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	touched  []*Group // for the next turn
+	awake    []*Group // for the next tick
+	turnDue  bool
+	applying time.Duration
 
 	peers     map[uint64]*peer // by Raft ID
 	peerList  []*peer
