@@ -425,6 +425,14 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAReadThatIsPassedOnShowsNoLessThanBefore"},
 	},
 	{
+		"refuse reads while catching up, and look again at a fixed pause",
+		[]edit{
+			{"router/read.go", "case r.passRemote(j, refusal):", "case false:"},
+			{"router/read.go", "max(now.Sub(j.began), retryPause)", "retryPause"},
+		},
+		catcher{"test/simulation", "TestRecoveryUnderLoad"},
+	},
+	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
