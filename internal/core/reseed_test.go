@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,9 +42,11 @@ func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
 	c.Run(after)
 	c.kill(west)
 	c.Run(10 * time.Second)
-	c.must(east, confirmDown(west))
+	failover := c.must(east, confirmDown(west)).GetOperation()
 	c.Run(10 * time.Second)
 	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "2", ""))
+	failover = c.must(east, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: failover.Id}}}).GetOperation()
+	equal(c, "that the failover says what it waits for", strings.Contains(failover.Detail, "homeport vouch disks"), true)
 	return early, late
 }
 

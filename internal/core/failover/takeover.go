@@ -3,6 +3,7 @@ package failover
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/failover/failoverpb"
@@ -16,6 +17,9 @@ const self = "homeport"
 
 // cutSurveyEvery paces surveys during a cut, which may become a takeover.
 const cutSurveyEvery = 2 * time.Second
+
+// reseedHint ends the detail of a takeover that cannot finish without an operator.
+const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, see `homeport vouch disks`"
 
 // watch is what a leader knows of takeovers. Package lease decides them and each shard commits its
 // own, so there is only their progress to record and their end to notice.
@@ -151,11 +155,11 @@ func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus
 // follow records how far the shards have taken over.
 func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	var left uint64
-	finished := len(shards) > 0
+	finished, reseeding := len(shards) > 0, false
 	for _, s := range shards {
 		if s.GetTerm() < j.record.GetTerm() {
 			left += s.GetTenants() - s.GetTenantsOwned()
-			finished = false
+			finished, reseeding = false, reseeding || s.GetState() == "reseeding"
 		}
 	}
 	if finished {
@@ -166,8 +170,11 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	total := max(o.GetTotal(), left)
 	if done := total - left; !slices.Contains(shards, nil) && (done > o.GetDone() || total > o.GetTotal()) {
 		o.Done, o.Total, j.dirty = max(done, o.GetDone()), total, true
-		l.save(j)
 	}
+	if reseeding && !strings.HasSuffix(o.GetDetail(), reseedHint) {
+		o.Detail, j.dirty = o.GetDetail()+reseedHint, true
+	}
+	l.save(j)
 }
 
 // finish ends a takeover with the shards' own count of the tenants that they took.
@@ -186,7 +193,7 @@ func (l *leadership) finish(j *job) {
 			}
 		}
 		o.Done = o.GetTotal()
-		j.end(stateDone, o.GetDetail())
+		j.end(stateDone, strings.TrimSuffix(o.GetDetail(), reseedHint))
 		l.save(j)
 	})
 }
