@@ -33,6 +33,8 @@ type amendment struct {
 	vouch bool
 	// word says that it rests on an operator's word, which makes the region present.
 	word bool
+	// proposes says that it reserves a doubt for this region's restart.
+	proposes bool
 }
 
 // amend returns the next change that the charter needs, or nil. Each is worked out afresh from the
@@ -46,6 +48,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		// the other region, which would take over while this one went on granting its own lease.
 		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region) && !k.witnessUp(now)
 		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, word: true}
+	case k.farReserved > c.GetReservedDoubts():
+		c.ReservedDoubts = k.farReserved
+		return &amendment{charter: c, what: "reserved a doubt for the other region"}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
@@ -74,9 +79,12 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 	switch {
 	case now.Sub(k.awake) < listen:
 		return nil // the witness or a node may know of a reign that both directories have missed
-	case k.farHeard != 0:
+	case k.needsDoubt() && k.proposedDoubts == 0:
+		c.ReservedDoubts = k.highestDoubts() + 1
+		return &amendment{charter: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
+	case k.farHeard != 0 && k.farReserved >= k.proposedDoubts:
 		k.confirm(c)
-		k.doubt(c)
+		c.Reign = c.GetReign().WithDoubts(k.proposedDoubts)
 		return &amendment{charter: c, what: "confirmed by the other region"}
 	case k.rules() && k.hasVote() && k.share.present(now) && !k.share.reign.Outranks(c.GetReign()):
 		// The decision is on this region's own disks, the vote still stands and no operator can have
@@ -100,31 +108,11 @@ func (k *keeper) confirm(c *leasepb.Charter) {
 	}
 }
 
-// doubt counts a takeover that may have been forgotten:
-//
-//  1. East dies. West takes over on an operator's word, and writes East's tenants under epoch 2.
-//  2. West comes back from disks that are older than that, and East comes back too.
-//  3. Nothing anywhere records the takeover, and East writes under epoch 1 again.
-//
-// No machine can tell this from a power loss in both regions. So whenever a region restarts on disks that
-// it cannot prove current, while the other has no lease, the reign gains a doubt, and each shard raises its
-// tenants' epochs before it writes again. No lease is granted to a region whose reign is behind, so neither
-// region can miss a doubt.
-func (k *keeper) doubt(c *leasepb.Charter) {
-	if k.farLapsed && k.lossyRestarts != k.charter.GetLossyRestarts() {
-		c.Reign = c.GetReign().WithDoubts(c.GetReign().GetDoubts() + 1)
-	}
-}
-
 // adopt takes the best reign heard. An attempt belongs to the reign it was made in.
 func (k *keeper) adopt(c *leasepb.Charter) {
 	if k.share.reign.Outranks(c.GetReign()) {
 		mayHoldLeases := c.GetLingering() || c.GetReign().Deposed() != k.region
-		doubts := c.GetReign().GetDoubts()
-		c.Reign, c.Voted, c.Alone = k.share.reign, false, false
-		if doubts > c.GetReign().GetDoubts() {
-			c.Reign = c.GetReign().WithDoubts(doubts) // shards here may have raised for these, and would pass over the next
-		}
+		c.Reign, c.Voted, c.Alone = k.share.reign.WithDoubts(c.GetReign().GetDoubts()), false, false
 		c.Lingering = mayHoldLeases && c.GetReign().Deposed() == k.region
 		c.Attempt++
 	}
@@ -149,7 +137,7 @@ func (k *keeper) decide(c *leasepb.Charter) {
 		Ruler:      k.region,
 		Reason:     reason,
 		RulerFloor: k.share.floor,
-		Doubts:     c.GetReign().GetDoubts(),
+		Doubts:     k.highestDoubts(),
 	}
 }
 
@@ -197,7 +185,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false
 		return &amendment{charter: c}
-	case c.GetVouched() && k.farHeard.Sub(k.vouched) >= vouchShown:
+	case c.GetVouched() && k.farConfirmed && k.farHeard.Sub(k.vouched) >= vouchShown:
 		c.Vouched = false
 		return &amendment{charter: c}
 	default:
@@ -209,6 +197,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
 		k.vouch, k.vouched = false, now
+	}
+	if a.proposes {
+		k.proposedDoubts = a.charter.GetReservedDoubts()
 	}
 	if a.word {
 		k.share.extendPresence(proposed, presenceLasts)

@@ -27,8 +27,6 @@ type keeper struct {
 	// farHeard and witnessHeard are when the latest ask that each answered was made.
 	farHeard, witnessHeard machine.Instant
 	witness                *leasepb.WitnessAnswer
-	// farLapsed says that the other region has told this leader that it had lost its lease.
-	farLapsed bool
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
@@ -46,6 +44,7 @@ type keeper struct {
 	// vouched is when the charter last took a vouch, or else when this leadership began.
 	vouched machine.Instant
 
+	doubting
 	wishes
 }
 
@@ -157,13 +156,16 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
-	k.farLength = Announced(ask.GetLength())
+	k.farLength, k.farConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
+	k.farReserved = max(k.farReserved, ask.GetCharter().GetReservedDoubts())
 	if granted {
 		// A short lease does not end a longer one that the other region's last leader was given.
 		k.outstanding = max(k.outstanding, now.Add(k.farLength.WaitOut()))
 	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(), Lapsed: now >= k.share.expires && !k.founding,
+		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(),
+		Unsure:         now >= k.share.expires && !k.founding || k.charter.GetVouched(),
+		ReservedDoubts: k.charter.GetReservedDoubts(),
 	}
 }
 
@@ -174,7 +176,8 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	if asked < k.began {
 		return
 	}
-	k.farHeard, k.farLapsed = max(k.farHeard, asked), k.farLapsed || a.GetLapsed()
+	k.farHeard, k.farUnsure = max(k.farHeard, asked), k.farUnsure || a.GetUnsure()
+	k.farReserved = max(k.farReserved, a.GetReservedDoubts())
 	if a.GetConcedes() {
 		k.share.extendPresence(asked, presenceLasts)
 	}

@@ -29,12 +29,12 @@ func (s *share) holds(now machine.Instant, term uint64) bool {
 	return now < s.expires && term >= s.floor
 }
 
-// learn adopts a higher reign.
+// learn adopts a higher reign. That may have begun before the latest doubt, which still counts.
 func (s *share) learn(r *leasepb.Reign) {
 	if !r.Outranks(s.reign) {
 		return
 	}
-	s.reign, s.floor = r, max(s.floor, r.Floor(s.region))
+	s.reign, s.floor = r.WithDoubts(s.reign.GetDoubts()), max(s.floor, r.Floor(s.region))
 	if r.Deposed() == s.region {
 		s.expires = 0
 	}

@@ -191,8 +191,10 @@ type Charter struct {
 	Lingering bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	// The directory's count of lossy restarts when it was last confirmed.
 	LossyRestarts uint64 `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest count of doubts that either region has proposed. It may not be in any reign yet.
+	ReservedDoubts uint64 `protobuf:"varint,10,opt,name=reserved_doubts,json=reservedDoubts,proto3" json:"reserved_doubts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
@@ -284,6 +286,13 @@ func (x *Charter) GetLingering() bool {
 func (x *Charter) GetLossyRestarts() uint64 {
 	if x != nil {
 		return x.LossyRestarts
+	}
+	return 0
+}
+
+func (x *Charter) GetReservedDoubts() uint64 {
+	if x != nil {
+		return x.ReservedDoubts
 	}
 	return 0
 }
@@ -660,10 +669,12 @@ type RegionAnswer struct {
 	Granted bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
 	// The answerer has not taken over, and does not write in defiance of the asker's takeover.
 	Concedes bool `protobuf:"varint,4,opt,name=concedes,proto3" json:"concedes,omitempty"`
-	// The answerer has lost its lease, so it cannot rule out that the asker has taken over from it.
-	Lapsed        bool `protobuf:"varint,5,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The answerer cannot rule out that the asker has taken over from it, since it has lost its lease, or has one on a vouch.
+	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// From the answerer's charter.
+	ReservedDoubts uint64 `protobuf:"varint,6,opt,name=reserved_doubts,json=reservedDoubts,proto3" json:"reserved_doubts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionAnswer) Reset() {
@@ -724,11 +735,18 @@ func (x *RegionAnswer) GetConcedes() bool {
 	return false
 }
 
-func (x *RegionAnswer) GetLapsed() bool {
+func (x *RegionAnswer) GetUnsure() bool {
 	if x != nil {
-		return x.Lapsed
+		return x.Unsure
 	}
 	return false
+}
+
+func (x *RegionAnswer) GetReservedDoubts() uint64 {
+	if x != nil {
+		return x.ReservedDoubts
+	}
+	return 0
 }
 
 type WitnessAnswer struct {
@@ -1102,7 +1120,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\x97\x02\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xc0\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1112,7 +1130,9 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
 	"\tlingering\x18\b \x01(\bR\tlingering\x12%\n" +
-	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\"5\n" +
+	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\x12'\n" +
+	"\x0freserved_doubts\x18\n" +
+	" \x01(\x04R\x0ereservedDoubts\"5\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +
@@ -1142,13 +1162,14 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
-	"\b_backlog\"\xb6\x01\n" +
+	"\b_backlog\"\xdf\x01\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x01(\bR\x06lapsed\"\xd6\x03\n" +
+	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12'\n" +
+	"\x0freserved_doubts\x18\x06 \x01(\x04R\x0ereservedDoubts\"\xd6\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +

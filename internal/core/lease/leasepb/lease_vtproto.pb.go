@@ -57,6 +57,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Alone = m.Alone
 	r.Lingering = m.Lingering
 	r.LossyRestarts = m.LossyRestarts
+	r.ReservedDoubts = m.ReservedDoubts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,7 +217,8 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Reign = m.Reign.CloneVT()
 	r.Granted = m.Granted
 	r.Concedes = m.Concedes
-	r.Lapsed = m.Lapsed
+	r.Unsure = m.Unsure
+	r.ReservedDoubts = m.ReservedDoubts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -435,6 +437,11 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedDoubts))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.LossyRestarts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossyRestarts))
@@ -938,9 +945,14 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Lapsed {
+	if m.ReservedDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedDoubts))
 		i--
-		if m.Lapsed {
+		dAtA[i] = 0x30
+	}
+	if m.Unsure {
+		i--
+		if m.Unsure {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1401,6 +1413,9 @@ func (m *Charter) SizeVT() (n int) {
 	if m.LossyRestarts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossyRestarts))
 	}
+	if m.ReservedDoubts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedDoubts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1613,8 +1628,11 @@ func (m *RegionAnswer) SizeVT() (n int) {
 	if m.Concedes {
 		n += 2
 	}
-	if m.Lapsed {
+	if m.Unsure {
 		n += 2
+	}
+	if m.ReservedDoubts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedDoubts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2159,6 +2177,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LossyRestarts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDoubts", wireType)
+			}
+			m.ReservedDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedDoubts |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3129,7 +3166,7 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 			m.Concedes = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3146,7 +3183,26 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lapsed = bool(v != 0)
+			m.Unsure = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDoubts", wireType)
+			}
+			m.ReservedDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedDoubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

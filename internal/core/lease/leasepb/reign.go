@@ -18,8 +18,11 @@ func (r *Reign) Outranks(other *Reign) bool {
 	}
 }
 
-// WithDoubts returns a copy of the reign with another count of doubts.
+// WithDoubts returns the reign with at least that count of doubts.
 func (r *Reign) WithDoubts(doubts uint64) *Reign {
+	if doubts <= r.GetDoubts() {
+		return r
+	}
 	r = r.CloneVT()
 	r.Doubts = doubts
 	return r
