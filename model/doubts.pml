@@ -1,21 +1,22 @@
 // One tenant, and a West whose disks go back and forth between two states, so that it forgets a
-// takeover, a move or a raise. Every word of an operator's is true.
+// takeover, a move, a doubt or a raise. Every word of an operator's is true.
 //
 // Promise: no write is acknowledged under a lower epoch than an earlier one.
 //
-// The code is in internal/core/lease/amend.go and internal/core/shard/raise.go.
+// The code is in internal/core/lease/doubt.go and internal/core/shard/raise.go.
 
 #include "rules.h"
 
 #define RESTARTS 3
-#define MARGIN   (Keeps(margin) -> 6 : 2)
+#define MARGIN   (Keeps(margin) -> 16 : 2)
 
 mtype:rule = {
 	doubt,         // a region that restarts while the other has no lease counts a doubt
+	reserve,       // it is confirmed only once the other region has reserved that doubt
 	no_lease,      // a region that has missed a doubt gets no lease
 	raise_first,   // a shard writes only once it has raised its tenants for every doubt
 	margin,        // a raise passes all that a takeover can do to an epoch
-	each_doubt,    // a shard that has missed several doubts raises for each
+	once,          // a tenant is raised once for each doubt, however often it is asked
 	arrivals,      // a tenant that was moved before its raise is raised where it arrives
 	taken,         // and so is one that is taken over
 	give_way       // a takeover that comes back gives way if the other region has raised for a doubt since
@@ -24,30 +25,31 @@ mtype:rule = {
 typedef Region {
 	byte epoch = 1;      // the tenant's: East owns the odd ones
 	byte doubts;         // the reign's
-	byte raised, theirs; // the doubts that its own log and its copy of the other's allow for
+	byte reserved;       // the highest count of doubts that was proposed
+	byte raised;         // the doubts that its shard has raised its tenants for
 	bool ruling;
 	bit disks           // which of West's two sets of disks this is
 }
 
 Region region[2], old;
-bool leased[2] = true, waiting, moved;
-byte restarts, highest;
+bool leased[2] = true, waiting, moved, tookOver;
+byte restarts, proposed, highest;
 byte stale; // the disks that lack something which East and West have exchanged
 
 #define east region[EAST]
 #define west region[WEST]
 #define Owner(epoch)   (1 - (epoch) % 2)
 #define Next(epoch, r) ((epoch) + (Owner(epoch) == (r) -> 2 : 1))
-#define Owed(c)        (c.raised > c.theirs -> (c.raised - c.theirs) * MARGIN : 0)
+#define Raised(e, n)   ((e) + MARGIN * (Keeps(once) -> Max((n) - (e) / 16, 0) : (n)))
 #define Ready(r)       (leased[r] && Needs(raise_first, region[r].raised >= region[r].doubts))
-#define copy(to, from) to.epoch = from.epoch; to.doubts = from.doubts; to.raised = from.raised; to.theirs = from.theirs; \
+#define copy(to, from) to.epoch = from.epoch; to.doubts = from.doubts; to.raised = from.raised; to.reserved = from.reserved; \
 	to.ruling = from.ruling; to.disks = from.disks
-#define restart()      restarts++; waiting = true; leased[WEST] = false
+#define restart()      restarts++; proposed = 0; waiting = true; leased[WEST] = false
 #define exchange()     stale = Bit(1 - west.disks)
 #define reseed() \
-	east.epoch = (Owner(east.epoch) == WEST -> Next(east.epoch + (Keeps(taken) -> Owed(east) : 0), EAST) : east.epoch); \
+	east.epoch = (Owner(east.epoch) == WEST -> Next(Raised(east.epoch, Keeps(taken) * east.raised), EAST) : east.epoch); \
 	exchange(); \
-	west.epoch = east.epoch; west.raised = east.raised; west.theirs = east.raised; east.theirs = east.raised
+	west.epoch = east.epoch; west.raised = east.raised
 
 active [2] proctype shard() {
 	do
@@ -59,8 +61,7 @@ active [2] proctype shard() {
 	}
 	:: d_step {
 		region[_pid].raised < region[_pid].doubts && !(_pid == WEST -> waiting : west.ruling) ->
-		region[_pid].epoch = region[_pid].epoch +
-			(Owner(region[_pid].epoch) == _pid) * MARGIN * (Keeps(each_doubt) -> region[_pid].doubts - region[_pid].raised : 1);
+		region[_pid].epoch = Raised(region[_pid].epoch, (Owner(region[_pid].epoch) == _pid) * region[_pid].doubts);
 		region[_pid].raised = region[_pid].doubts;
 		printf("%d raises its tenants\n", _pid)
 	}
@@ -88,20 +89,24 @@ active proctype world() {
 	}
 	:: d_step {
 		!waiting && !west.ruling && west.epoch > east.epoch ->
-		east.epoch = west.epoch + (Owner(west.epoch) == EAST && Keeps(arrivals) -> Owed(east) : 0); east.theirs = west.raised;
+		east.epoch = Raised(west.epoch, (Owner(west.epoch) == EAST && Keeps(arrivals)) * east.raised);
 		exchange();
 		printf("East receives West's log\n")
 	}
 	:: d_step {
 		!waiting && !west.ruling && east.epoch > west.epoch ->
-		west.epoch = east.epoch; west.theirs = east.raised;
+		west.epoch = east.epoch;
 		printf("West receives East's log\n")
 	}
 
-	// West takes over with three terms left out, as if it had been down itself. East is down, and never hears of it.
-	:: d_step {
-		leased[WEST] && !leased[EAST] && !west.ruling && restarts == 0 ->
-		west.epoch = Next(west.epoch + 3, WEST); west.ruling = true; west.theirs = west.raised;
+	// West takes over, with three terms left out if it had been down itself. East is down, and never hears of it.
+	:: atomic {
+		leased[WEST] && !leased[EAST] && !tookOver && restarts <= 1 ->
+		west.epoch = Raised(west.epoch, west.raised); west.ruling = true; tookOver = true;
+		if
+		:: west.epoch = Next(west.epoch + 3, WEST)
+		:: west.epoch = west.epoch + (Owner(west.epoch) == EAST)
+		fi;
 		printf("West takes over\n")
 	}
 
@@ -110,15 +115,20 @@ active proctype world() {
 	:: d_step {
 		restarts < RESTARTS ->
 		copy(swap, west); copy(west, old); copy(old, swap); restart();
-		swap.epoch = 1; swap.doubts = 0; swap.raised = 0; swap.theirs = 0; swap.ruling = false; swap.disks = 0;
+		swap.epoch = 1; swap.doubts = 0; swap.raised = 0; swap.reserved = 0; swap.ruling = false; swap.disks = 0;
 		printf("West restarts from the other disks\n")
 	}
 	:: d_step {
-		waiting ->
+		waiting && !leased[EAST] && proposed == 0 && Keeps(doubt) ->
+		proposed = Max(west.reserved, east.reserved) + 1; west.reserved = proposed;
+		printf("West proposes doubt %d\n", proposed)
+	}
+	:: d_step { east.reserved < west.reserved -> east.reserved = west.reserved; printf("East reserves it\n") }
+	:: d_step {
+		waiting && (proposed == 0 -> leased[EAST] || !Keeps(doubt) : Needs(reserve, east.reserved >= proposed)) ->
 		waiting = false; leased[WEST] = true;
 		leased[EAST] = leased[EAST] && !west.ruling;
-		west.doubts = Max(west.doubts, east.doubts) + (!leased[EAST] && Keeps(doubt));
-		east.doubts = (Keeps(no_lease) -> Max(east.doubts, west.doubts) : east.doubts);
+		west.doubts = Max(Max(west.doubts, east.doubts), proposed);
 		printf("East confirms West\n");
 
 		// A shard that lacks what East has had from it is taken over, and re-seeded.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -35,16 +36,26 @@ func (c *cluster) demandHigherEpochs(region pb.Region, than map[string]uint64) m
 	return epochs
 }
 
-// takeOverUnseen has West take over from a dead East, after a freeze that makes it raise its own tenants too.
+// stall freezes a region for long enough that it loses its lease.
+func (c *cluster) stall(region pb.Region) {
+	c.freeze(region)
+	c.Run(6 * time.Second)
+	c.thaw(region)
+}
+
+// takeOverAfterAStall has a region take over in a way that makes it raise its own tenants too.
+func (c *cluster) takeOverAfterAStall(survivor pb.Region) (epochs map[string]uint64) {
+	c.stall(survivor)
+	c.Run(3 * time.Second)
+	c.must(survivor, confirmDown(survivor.Other()))
+	c.Run(10 * time.Second)
+	return c.demandHigherEpochs(survivor, nil)
+}
+
+// takeOverUnseen has West take over from a dead East.
 func (c *cluster) takeOverUnseen() (epochs map[string]uint64) {
 	c.kill(east)
-	c.freeze(west)
-	c.Run(6 * time.Second)
-	c.thaw(west)
-	c.Run(3 * time.Second)
-	c.must(west, confirmDown(east))
-	c.Run(10 * time.Second)
-	return c.demandHigherEpochs(west, nil)
+	return c.takeOverAfterAStall(west)
 }
 
 func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
@@ -106,6 +117,98 @@ func TestAForgottenTakeoverThatComesBackGivesWay(t *testing.T) {
 	equal(c, "that acme's epoch has not fallen", c.epochOfAWrite(west, "acme") >= meanwhile["acme"], true)
 	filed := slices.ContainsFunc(c.ledger(east), func(item *pb.StrandedWrite) bool { return item.Epoch == forgotten["acme"] })
 	equal(c, "that the forgotten write is in the ledger", filed, true)
+}
+
+// restartWestInDoubt restarts West on disks that it cannot prove, while East has no lease.
+func (c *cluster) restartWestInDoubt() {
+	c.kill(west)
+	c.stall(east)
+	c.start(west)
+}
+
+func carriesEntries(topic machine.Topic, body []byte) bool {
+	return topic == machine.TopicMirror && !greeting(topic, body)
+}
+
+func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.dropFrom(west, carriesEntries)
+	c.restartWestInDoubt()
+	c.Run(5 * time.Second)
+	c.freeze(west)
+	earlier := c.takeOverAfterAStall(east)
+	equal(c, "the millions in acme's epoch", earlier["acme"]/1_000_000, 1)
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.thaw(west)
+	c.Run(2 * time.Second) // West learns of the reign, but not of its epochs
+	c.takeOverUnseen()
+	c.demandHigherEpochs(west, earlier)
+}
+
+func TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.restartWestInDoubt()
+	hasDoubt := func(n *node) bool { return n.core.Vitals().Standing.Doubts > 0 }
+	equal(c, "that West counts a doubt", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasDoubt) }), true)
+	for _, n := range c.nodes[east] {
+		n.crash() // before it has heard of the new reign
+	}
+	c.Run(time.Second)
+	c.must(west, confirmDown(east))
+	c.Run(10 * time.Second)
+	forgotten := c.demandHigherEpochs(west, nil)
+	c.restartWith(west, nil)
+	c.start(east)
+	c.demandHigherEpochs(east, forgotten)
+}
+
+func TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.dropFrom(west, func(topic machine.Topic, body []byte) bool {
+		var e leasepb.Envelope
+		tellsOfDoubt := topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
+			e.GetAsk().GetCharter().GetReign().GetDoubts()+e.GetRegionAnswer().GetReign().GetDoubts() > 0
+		return tellsOfDoubt || carriesEntries(topic, body)
+	})
+	c.restartWestInDoubt()
+	raised := map[string]uint64{"bolt": c.epochOfAWrite(west, "bolt")}
+	c.kill(west)
+	c.takeOverAfterAStall(east)
+	c.demandHigherEpochs(east, raised)
+}
+
+func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	forgotten := c.takeOverUnseen()
+	c.kill(west)
+	c.start(east)
+	c.Run(5 * time.Second)
+	c.must(east, vouch("region"))
+	c.epochOfAWrite(east, "acme")
+	c.restartWith(west, nil)
+	c.converge()
+	c.demandHigherEpochs(east, forgotten)
+}
+
+func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
+	c := newCluster(t, twoSites)
+	for tenant, home := range map[string]pb.Region{"acme": east, "bolt": west} {
+		create := &pb.CreateTenantRequest{Tenant: tenant, Home: home, AfterEpoch: 5_000_000}
+		c.must(home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+	}
+	c.converge()
+	forgotten := c.takeOverUnseen()
+	c.restartWith(west, nil)
+	c.start(east)
+	c.demandHigherEpochs(east, forgotten)
 }
 
 func TestOneRegionsRestartRaisesNoEpoch(t *testing.T) {

@@ -250,8 +250,33 @@ var mutants = []mutant{
 	},
 	{
 		"trust that no takeover was forgotten",
-		[]edit{{"lease/amend.go", "if k.farLapsed &&", "if false &&"}},
+		[]edit{{"lease/doubt.go", "return k.farUnsure &&", "return false &&"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
+	},
+	{
+		"use a doubt that the other region has not reserved",
+		[]edit{{"lease/amend.go", " && k.farReserved >= k.proposedDoubts", ""}},
+		catcher{"internal/core", "TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover"},
+	},
+	{
+		"take over below a doubt that the other region may be using",
+		[]edit{{"lease/amend.go", "Doubts:     k.highestDoubts(),", "Doubts:     c.GetReign().GetDoubts(),"}},
+		catcher{"internal/core", "TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved"},
+	},
+	{
+		"trust a vouch to rule out a forgotten takeover",
+		[]edit{{"lease/keeper.go", " || k.charter.GetVouched(),", ","}},
+		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch"},
+	},
+	{
+		"raise a tenant twice for one doubt",
+		[]edit{{"shard/raise.go", "r.firstDoubts + (r.epoch-r.firstEpoch)/epochsPerDoubt", "r.firstDoubts"}},
+		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
+	},
+	{
+		"take a restored tenant's first epoch for a raise",
+		[]edit{{"shard/raise.go", "(r.epoch-r.firstEpoch)/", "r.epoch/"}},
+		catcher{"internal/core", "TestATenantThatBeganAtAHighEpochIsRaisedToo"},
 	},
 	{
 		"leave a tenant that was on its way unraised",

@@ -89,7 +89,7 @@ func (c *change) appendCreation(h *shardpb.Handover, resolutions ...*shardpb.Res
 			}
 		}
 	}
-	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions})
+	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Doubts: c.account.Outbox.Doubts, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions})
 }
 
 func resolves(resolutions []*shardpb.Resolution, item []byte) bool {

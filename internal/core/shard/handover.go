@@ -131,6 +131,7 @@ func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry
 	t := c.edit(h.Tenant)
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
+		t.firstEpoch, t.firstDoubts = h.Epoch, e.Doubts
 		c.watchCreated(h.Tenant, c.account.Position(origin, offset).Term)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch

@@ -19,6 +19,8 @@ type row struct {
 	home, owner pb.Region
 	firstHome   pb.Region
 	epoch, seq  uint64
+	// The epoch that it was created with, and its creator's count of doubts at the time.
+	firstEpoch, firstDoubts uint64
 	// Its last write, or its creation.
 	lastOrigin pb.Region
 	lastOffset uint64
@@ -28,14 +30,17 @@ func (r *row) exists() bool { return r.epoch != 0 }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.lastOffset)
+	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
 }
 
 func parseRow(b []byte) *row {
 	r := &row{}
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset)
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts)
 	}
 	return r
 }

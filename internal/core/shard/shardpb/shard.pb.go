@@ -1325,7 +1325,7 @@ type Entry struct {
 	Reason string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	Cut    uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
 	Loss   *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
-	// Of a raise or a takeover: the count of doubts that its epochs allow for.
+	// Of a raise, a takeover or a creation: the count of doubts that its epochs allow for.
 	Doubts        uint64 `protobuf:"varint,50,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
