@@ -51,8 +51,10 @@ func (r *run) watch() {
 		}
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
-			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
-			r.doubts[p.region()] = v.Standing.Doubts
+			r.ripe[t] = r.world.Now()
+			if t.term >= r.latest[p.region()] { // old disks may bring back an earlier takeover
+				r.latest[p.region()], r.doubts[p.region()] = t.term, v.Standing.Doubts
+			}
 		}
 		// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
 		madeUpFor := r.regionLost == other && v.Standing.Doubts > r.doubts[other]
