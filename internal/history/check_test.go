@@ -64,6 +64,12 @@ func TestAllowed(t *testing.T) {
 			s.rivalWrites(4)
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		},
+		"a repeat under a takeover that was built on it, and then lost": func(s *story) { s.repeatsLostWrite(6) },
+		"an old epoch after a false word whose takeover was lost": func(s *story) {
+			s.commit(pb.East, "c", put("c", "5"), nil) // first sent before the word
+			s.fault(FalseWord, "west")
+			s.writesBelowLostEpoch()
+		},
 		"a provisional stranded that a rival revives": func(s *story) {
 			s.get(pb.West, "a", "token-1.1", provisional())
 			s.fault(Rivals, "west")
@@ -173,6 +179,8 @@ var violations = []struct {
 		s.rivalWrites(3)
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},
+	{ruleFence, "a takeover that is later lost repeats a write that it has not built on", func(s *story) { s.repeatsLostWrite(4) }},
+	{ruleFence, "an old epoch after a true word whose takeover was lost", (*story).writesBelowLostEpoch},
 	{ruleFence, "a rival repeats a write after it has lost", func(s *story) {
 		s.rivalWrites(4)
 		s.commit(pb.West, "k6", put("d", "6"), acknowledged(4, 5))

@@ -25,10 +25,11 @@ func (t *tenant) checkFencing() {
 		}
 	}
 	// A write that ends in the ledger was still in force if the latest epoch to have begun was built on it.
+	// If that epoch was lost with its disks, no log shows what it was built on, and only the seqs can tell.
 	builtOn := func(w *write, at time.Duration) bool {
 		for _, e := range slices.Backward(epochs) {
 			if latest := began[e]; latest.firstAck().End < at {
-				return latest.seq > w.seq && latest.line.write(w.seq) == w
+				return latest.seq > w.seq && (latest.line.write(w.seq) == w || t.doubtful(latest.line) && !t.overtaken(w, latest, at))
 			}
 		}
 		return false
@@ -53,6 +54,15 @@ func (t *tenant) checkFencing() {
 	}
 }
 
+// overtaken reports whether an epoch that the latest write builds on had by then been seen to use w's seq, or
+// an earlier one. After rival takeovers it need not build on the other region's epochs.
+func (t *tenant) overtaken(w, latest *write, by time.Duration) bool {
+	return slices.ContainsFunc(t.writes, func(later *write) bool {
+		rival := writerOf(later.epoch) != writerOf(latest.epoch) && t.rivalMayFollow(later.sent)
+		return !rival && later.epoch > w.epoch && later.seq <= w.seq && later.firstAck() != nil && later.firstAck().End < by
+	})
+}
+
 func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
 	began := map[uint64]*write{}
 	for _, w := range t.writes {
@@ -62,10 +72,11 @@ func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
 			continue
 		}
 		// After a false word the other region never stopped, so it has no cause to suspect a takeover that is then forgotten.
-		if t.doubtful(w.line) && t.during(FalseWord, w.sent, w.sent) != nil {
+		ack := w.firstAck()
+		if ack == nil || t.doubtful(w.line) && t.during(FalseWord, ack.End, ack.End) != nil {
 			continue
 		}
-		if ack := w.firstAck(); ack != nil && (began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End) {
+		if began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End {
 			began[w.epoch] = w
 		}
 	}

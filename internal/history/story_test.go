@@ -128,6 +128,34 @@ func (s *story) rivalWrites(seq uint64) {
 	})
 }
 
+// losesWrite has East take over in turn and write a key, which it then loses with its disks.
+func (s *story) losesWrite(key string, epoch, seq uint64) {
+	s.fault(Rivals, "east")
+	token := s.commit(pb.East, key, put(key, "5"), acknowledged(epoch, seq)).Response.GetCommit().Token
+	s.fault(LostDisks, "east")
+	s.inBoth(func(e *ending) {
+		e.tokens[token] = refused(pb.Code_CODE_LOST)
+		e.takeover.LossWindows = []*pb.LossWindow{{Log: "east.0", AfterOffset: 3}}
+	})
+}
+
+// repeatsLostWrite has East repeat the answer for seq 4 after it has written under a later epoch.
+func (s *story) repeatsLostWrite(laterSeq uint64) {
+	s.listsLoss(&pb.LossWindow{Log: "east.0"})
+	s.losesWrite("c", 3, 4)
+	s.losesWrite("d", 5, laterSeq)
+	s.commit(pb.East, "c", put("c", "5"), acknowledged(3, 4))
+}
+
+// writesBelowLostEpoch has West go on under epoch 2, long after East lost a write of epoch 3.
+func (s *story) writesBelowLostEpoch() {
+	s.listsLoss(&pb.LossWindow{Log: "east.0"})
+	s.losesWrite("c", 3, 4)
+	s.now += time.Hour
+	s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 5))
+	s.survives(put("d", "6"))
+}
+
 func (s *story) forgetsBefore() {
 	s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown, e.ledger[0].Ops[0].Before = true, nil })
 }
