@@ -41,6 +41,10 @@ func (r *Router) readHere(j *job, s *shard.Shard) {
 			return
 		}
 	}
+	if refusal := s.Refusal(j.GetRequest()); refusal != nil {
+		r.consider(j, s, refusal.Response(), shard.Unfit) // a refusal must cost less than an answer
+		return
+	}
 	r.queueRead(j, s)
 }
 

@@ -59,11 +59,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	if t != nil {
 		reached = t.behind.Load()
 	}
-	owner := reached.owner
-	if r.view.CatchingUp() {
-		owner = r.view.Region.Other() // the takeover that says so is still on its way
-	}
-	if e := r.regaining(owner); e != nil {
+	if e := r.regaining(r.view.trueOwner(reached.owner)); e != nil {
 		return nil, nil, e
 	}
 	if !reached.exists() {
@@ -73,13 +69,12 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	return t, reached, nil
 }
 
-// regaining withholds what comes from the other region while the inbox may be behind what it once showed.
 func (r *reading) regaining(from pb.Region) *pb.Error {
-	if from == r.view.Region || !r.view.Regaining() {
-		return nil
+	e := r.view.withheld(from)
+	if e != nil {
+		r.answer = Unfit
 	}
-	r.answer = Unfit
-	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s restarted and is catching up with %s; try again, or read there", r.view.Region.Name(), r.view.Region.Other().Name())
+	return e
 }
 
 func (r *reading) doubt() {

@@ -44,9 +44,28 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 		}
 	})
 	if !ok {
-		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID).Response(), Unfit
+		return s.errNotReady().Response(), Unfit
 	}
 	return response, answer
+}
+
+// Refusal returns why a read would be Unfit, if that is plain without a look at the store. It runs on the loop.
+func (s *Shard) Refusal(request *pb.Request) *pb.Error {
+	owner, _ := s.Owner(request.Tenant())
+	switch v := s.behind.Load(); {
+	case !v.ready:
+		return s.errNotReady()
+	case !v.Readable():
+		return unreadable(v.Account)
+	case request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
+		return v.withheld(v.trueOwner(owner))
+	default:
+		return nil
+	}
+}
+
+func (s *Shard) errNotReady() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID)
 }
 
 // Read answers a request that changes nothing. It blocks, and is safe from any goroutine.

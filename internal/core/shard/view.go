@@ -3,6 +3,7 @@ package shard
 import (
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // view is what readers off the loop know of a shard. It is never changed once published.
@@ -22,6 +23,22 @@ type view struct {
 }
 
 func (v *view) readable() bool { return v.ready && v.Readable() }
+
+// withheld refuses what comes from the other region while the inbox may be behind what it once showed.
+func (v *view) withheld(from pb.Region) *pb.Error {
+	if from == v.Region || !v.Regaining() {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s restarted and is catching up with %s; try again, or read there", v.Region.Name(), v.Region.Other().Name())
+}
+
+// trueOwner corrects the owner in a tenant's row for a takeover whose entry is still on its way.
+func (v *view) trueOwner(recorded pb.Region) pb.Region {
+	if v.CatchingUp() {
+		return v.Region.Other()
+	}
+	return recorded
+}
 
 // publish makes the loop's state both views.
 func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
