@@ -55,14 +55,15 @@ type Control struct {
 	writes     writes
 	comfort    comfort
 
-	window, share Cost
-	applying      time.Duration // as of the last review
-	capacity      float64       // the highest recent throughput, a second
-	finished      Cost          // since the last review
-	contended     bool          // since then, something found a window full or a pace spent
-	strained      bool
-	reviewed      machine.Instant
-	wrote         machine.Instant // when a client's write last asked to be admitted
+	window    Cost
+	speed     float64       // of applying, in cost a second
+	applying  time.Duration // as of the last review
+	capacity  float64       // the highest recent throughput, a second
+	finished  Cost          // since the last review
+	contended bool          // since then, something found a window full or a pace spent
+	strained  bool
+	reviewed  machine.Instant
+	wrote     machine.Instant // when a client's write last asked to be admitted
 }
 
 // Conditions is what admission must be told of its node.
@@ -75,7 +76,7 @@ type Conditions struct {
 
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
-	c := &Control{m: m, conditions: conditions, window: leastWindow, share: mostShare, reviewed: m.Now()}
+	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
 	c.writes = writes{control: c, tenants: map[string]*tenant{}, probations: map[string]*probation{}, excess: c.pacedLane()}
@@ -93,7 +94,7 @@ func (c *Control) finish(cost Cost) {
 	c.capacity = max(c.capacity*capacityDecay, float64(c.finished)/elapsed.Seconds())
 	c.window = max(leastWindow, Cost(c.capacity*windowTime.Seconds()))
 	conditions := c.conditions()
-	c.share, c.applying = shareAt(c.finished, conditions.Applying-c.applying), conditions.Applying
+	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed = 0, now
 
 	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)

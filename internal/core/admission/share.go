@@ -17,17 +17,22 @@ const (
 	longestRest = time.Second
 )
 
-// shareAt returns the share of a node that took so long to apply some work.
-func shareAt(work Cost, took time.Duration) Cost {
-	return min(max(Cost(int64(work)*int64(shareTime)/int64(max(took, 1))), leastShare), mostShare)
-}
+// appliedIn returns how much the node applies in some time, by the last period, and at least one batch.
+func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(c.speed*d.Seconds())) }
 
-// window is what the lane may have under way. With no client to yield to, that is all that the node can do.
+func (c *Control) share() Cost { return min(c.appliedIn(shareTime), mostShare) }
+
+// window is what the lane may have under way. With no client to yield to, that is all that the node can do,
+// but never so much that a slow one would stay silent for long enough to lose its lead.
 func (l *Lane) window() Cost {
-	if l.yields && l.control.clientsWrite() {
-		return l.control.share
+	switch c := l.control; {
+	case !l.yields:
+		return c.window
+	case c.clientsWrite():
+		return c.share()
+	default:
+		return min(c.window, c.appliedIn(windowTime))
 	}
-	return l.control.window
 }
 
 func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
@@ -37,7 +42,7 @@ func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
 func (l *Lane) rest(cost Cost) {
 	slowing := 1.0
 	if l.control.clientsWrite() {
-		slowing = max(1, float64(cost)/float64(l.control.share))
+		slowing = max(1, float64(cost)/float64(l.control.share()))
 	}
 	if l.control.strained {
 		slowing *= strainedSlowing
