@@ -114,7 +114,7 @@ func (m *Machine) schedule(d time.Duration, f func()) { m.world.schedule(d, m, f
 func (m *Machine) Self() machine.Sender { return m.self }
 
 func (m *Machine) Now() machine.Instant {
-	return m.origin.Add(time.Duration(float64(m.world.now) * m.rate))
+	return m.origin.Add(time.Duration(float64(m.world.now+m.Processor.elapsed()) * m.rate))
 }
 
 func (m *Machine) Wall() time.Time   { return time.Unix(1_700_000_000, int64(m.Now().Add(m.WallError))) }

@@ -11,9 +11,9 @@ type Processor struct {
 	// Spent returns what the process's work has cost so far beyond that, such as its reads of a store.
 	Spent func() time.Duration
 
-	queue   []func()
-	busy    bool
-	charged time.Duration
+	queue           []func()
+	busy, executing bool
+	charged         time.Duration
 }
 
 func (p *Processor) enqueue(m *Machine, f func()) {
@@ -27,11 +27,19 @@ func (p *Processor) work(m *Machine) {
 	}
 	f := p.queue[0]
 	p.queue[0], p.queue, p.busy = nil, p.queue[1:], true
+	p.executing = true
 	m.execute(f)
-	spent := p.Spent()
-	m.world.After(p.PerEvent+max(spent-p.charged, 0), func() {
+	m.world.After(p.PerEvent+p.elapsed(), func() {
 		p.busy = false
 		p.work(m)
 	})
-	p.charged = spent
+	p.charged, p.executing = p.Spent(), false
+}
+
+// elapsed returns how long the present event has taken so far, which the process sees on its clock.
+func (p *Processor) elapsed() time.Duration {
+	if p == nil || !p.executing {
+		return 0
+	}
+	return max(p.Spent()-p.charged, 0)
 }
