@@ -84,13 +84,16 @@ simulate-load:
 	GOGC=400 go test -count=1 -timeout 0 ./test/simulation -run '^TestRecoveryUnderLoad$$' -v \
 		-from $(FROM) -loaded $(SEEDS) $(if $(SEED),-seed $(SEED))
 
-# Seeded, overlapping faults on real processes. MODE is witness, two-sites or both.
+# Seeded, overlapping faults on real processes. MODE is witness, two-sites or both. Then a region
+# returns under a load of WRITES a second, with ten times as many reads.
 torture: DURATION ?= 10m
 torture: MODE ?= both
 torture: SEED ?= $(shell date +%s)
+torture: WRITES ?= 3000
 torture:
 	go test -count=1 -timeout 0 ./test/faults -run TestTorture -v \
 		-torture.for $(DURATION) -torture.mode $(MODE) -torture.seed $(SEED)
+	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
 
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
 audit: BASE_PORT ?= 8100

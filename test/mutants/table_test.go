@@ -454,6 +454,7 @@ var mutants = []mutant{
 		[]edit{
 			{"router/read.go", "case r.passRemote(j, refusal):", "case false:"},
 			{"router/read.go", "max(now.Sub(j.began), retryPause)", "retryPause"},
+			{"router/read.go", "refusal := s.Refusal(j.GetRequest()); refusal != nil", "refusal := s.Refusal(j.GetRequest()); false"},
 		},
 		catcher{"test/simulation", "TestRecoveryUnderLoad"},
 	},
