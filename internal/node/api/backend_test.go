@@ -29,10 +29,11 @@ type script struct {
 	serve     func(request *pb.Request, reply func(*pb.Response))
 	submitted atomic.Int64
 	revoked   atomic.Bool
+	avoided   atomic.Bool
 }
 
 func (s *script) Ready() bool   { return true }
-func (s *script) Avoided() bool { return false }
+func (s *script) Avoided() bool { return s.avoided.Load() }
 
 func (s *script) Credential(hash auth.Hash) (*pb.Credential, bool) {
 	if hash != auth.HashOf(tenantToken) || s.revoked.Load() {

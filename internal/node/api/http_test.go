@@ -27,6 +27,23 @@ func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRe
 	return w
 }
 
+func TestARegionThatIsCatchingUpIsNotReadyAndSaysWhoAnswered(t *testing.T) {
+	backend := answering(func(*pb.Request) *pb.Response {
+		return &pb.Response{AnsweredBy: pb.West, Body: &pb.Response_Get{Get: &pb.GetResponse{Value: []byte("1")}}}
+	})
+	s, _ := start(t, backend)
+	for avoided, want := range map[bool]int{false: http.StatusOK, true: http.StatusServiceUnavailable} {
+		backend.avoided.Store(avoided)
+		if w := serveHTTP(s, httptest.NewRequest(http.MethodGet, "/readyz", nil)); w.Code != want {
+			t.Errorf("avoided: %v; /readyz answers %d", avoided, w.Code)
+		}
+		w := serveHTTP(s, httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/a", nil))
+		if w.Code != http.StatusOK || w.Header().Get("Homeport-Answered-By") != "west" {
+			t.Errorf("avoided: %v; a read is answered %d, with %v", avoided, w.Code, w.Header())
+		}
+	}
+}
+
 func TestRefusalsThatNeedARareState(t *testing.T) {
 	var response *pb.Response
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return response }))
