@@ -74,6 +74,17 @@ func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
 	})
 }
 
+// revivedThenLost reports whether a write's region had by that time taken over from its rival, which put the
+// write in force again, and later lost its disks.
+func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
+	writer := writerOf(w.epoch)
+	revived := func(f *Fault) bool {
+		return f.Kind == Rivals && f.Target == writer.Other().Name() && w.sent <= f.Start && f.Start <= at
+	}
+	lostLater := func(f *Fault) bool { return f.Kind == LostDisks && f.Target == writer.Name() && f.Start >= at }
+	return slices.ContainsFunc(t.faults, revived) && slices.ContainsFunc(t.faults, lostLater)
+}
+
 // doubtful reports whether the writes before a branch may not be the ones that the trunk has,
 // because some of them were lost with their disks.
 func (t *tenant) doubtful(l *line) bool {

@@ -70,6 +70,11 @@ func TestAllowed(t *testing.T) {
 			s.fault(FalseWord, "west")
 			s.writesBelowLostEpoch()
 		},
+		"a repeat by a rival that then loses its disks": func(s *story) {
+			s.fault(Rivals, "west")
+			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+			s.fault(LostDisks, "east")
+		},
 		"a provisional stranded that a rival revives": func(s *story) {
 			s.get(pb.West, "a", "token-1.1", provisional())
 			s.fault(Rivals, "west")
@@ -181,6 +186,11 @@ var violations = []struct {
 	}},
 	{ruleFence, "a takeover that is later lost repeats a write that it has not built on", func(s *story) { s.repeatsLostWrite(4) }},
 	{ruleFence, "an old epoch after a true word whose takeover was lost", (*story).writesBelowLostEpoch},
+	{ruleFence, "the old owner acknowledges a repeat, and only then takes over and loses its disks", func(s *story) {
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+		s.fault(Rivals, "west")
+		s.fault(LostDisks, "east")
+	}},
 	{ruleFence, "a rival repeats a write after it has lost", func(s *story) {
 		s.rivalWrites(4)
 		s.commit(pb.West, "k6", put("d", "6"), acknowledged(4, 5))

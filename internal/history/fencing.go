@@ -37,8 +37,9 @@ func (t *tenant) checkFencing() {
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
 			// A survivor's answer may be repeated under any later epoch. So may that of a write which
-			// survived for a while, because the takeover that stranded it was lost with its disks.
-			if w.fate == survived || t.takerLostDisks(w, ack.Start) || builtOn(w, ack.Start) {
+			// survived for a while, because the takeover that stranded it was lost with its disks,
+			// or was overturned by a rival that was.
+			if w.fate == survived || t.takerLostDisks(w, ack.Start) || t.revivedThenLost(w, ack.Start) || builtOn(w, ack.Start) {
 				fenced(w, ack, w.sent)
 			} else {
 				fenced(w, ack, ack.Start)

@@ -28,6 +28,8 @@ type fences struct {
 	absentIn map[pb.Region]uint64
 	// doubts is the count of doubts that each region had when that takeover was ripe.
 	doubts map[pb.Region]uint64
+	// ruled is every moment at which a takeover of each region's was first seen to be ripe, even one since lost.
+	ruled map[pb.Region][]time.Duration
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
 	firstHand []*history.Call
 }
@@ -51,7 +53,7 @@ func (r *run) watch() {
 		}
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
-			r.ripe[t] = r.world.Now()
+			r.ripe[t], r.ruled[p.region()] = r.world.Now(), append(r.ruled[p.region()], r.world.Now())
 			if t.term >= r.latest[p.region()] { // old disks may bring back an earlier takeover
 				r.latest[p.region()], r.doubts[p.region()] = t.term, v.Standing.Doubts
 			}
@@ -91,10 +93,18 @@ func (r *run) checkFences() {
 	}
 	for _, call := range r.firstHand {
 		t := takeover{call.Region, strandedIn[call.Response.GetCommit().GetToken()]}
-		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) {
+		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) && !r.byLaterRival(call, ripe) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which was ripe at %v: %v", ripe, call)
 		}
 	}
+}
+
+// byLaterRival reports whether the region that answered a call had itself taken over since the other did, and
+// so was the only writer. It can still lose to that earlier takeover, but only by a tie or with its disks.
+func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
+	later := slices.ContainsFunc(r.ruled[call.Region], func(at time.Duration) bool { return since < at && at <= call.End+watchEvery })
+	tied := slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool { return f.Kind == history.Tie && f.Start <= call.End })
+	return later && (tied || r.truth.disksLost[call.Region] >= call.End)
 }
 
 // checkCopies checks that all copies come to hold the same records and logs. A node answers these
