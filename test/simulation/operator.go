@@ -89,11 +89,13 @@ func (f *fault) stopAndConfirm(frozen bool) {
 	f.note(f.kind, f.region.Name())
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 	f.later(f.lasts, func() {
+		// The watch may not have seen a takeover that became ripe just now.
+		ruling := slices.ContainsFunc(f.running(f.region), func(p *process) bool { return p.core.Vitals().Standing.Ripe })
 		for _, p := range nodes {
 			stop(p)
 		}
 		f.lasts = takesEffect
-		rivals, term := !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
+		rivals, term := ruling || !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
