@@ -47,6 +47,11 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | revive a lapsed lease between two sites | lease: `TestBetweenTwoSitesAFrozenRegionComesBackFenced` |  |
 | P2 | take over without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | A real bug, seed 14696 |
 | P2 | call a write stranded without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | The same |
+| P2 | use a doubt that the other region has not reserved | core: `TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover` | A real bug |
+| P2 | take over below a doubt that the other region may be using | core: `TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved` | new |
+| P2 | trust a vouch to rule out a forgotten takeover | core: `TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch` | A real bug |
+| P2 | raise a tenant twice for one doubt | core: `TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay` | A real bug |
+| P2 | take a restored tenant's first epoch for a raise | core: `TestATenantThatBeganAtAHighEpochIsRaisedToo` | new |
 | P2 | ignore the epoch that a write asks for | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P2 | judge the owner only before proposing | core: `TestWritesInFlightBehindAMoveGoToTheNewOwner` | new |
 | P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |

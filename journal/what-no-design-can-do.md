@@ -48,7 +48,7 @@ regions would leave, so no design can know that there was a takeover. But it nee
 | Have one region take over | It strands writes and needs a failback, after a fault that lost nothing |
 | **Raise every epoch** | Chosen. It is one entry a shard. Clients that name an epoch are refused once |
 
-Disks that the watermark proves current need no raise, so restarting every process changes no epoch.
+The first version of the raise [had three holes](epochs-that-still-fell.md). Disks that the watermark proves current need no raise, so restarting every process changes no epoch.
 
 We first let the lost takeover win if its disks were put back, and raised it past the other region. `model/doubts.pml` refuted that in 16 steps: raises and moves
 stack, so no fixed margin will do. Now it gives way, and its writes go to the ledger, which is also what an operator would want.

@@ -1,0 +1,59 @@
+# Epochs that still fell
+
+2027-01-04
+
+**The problem.** We had begun to [raise epochs when a takeover may have been forgotten](what-no-design-can-do.md), and the simulator had stopped excusing P2 after
+a region loses its disks. Then 8 of 16,000 seeds broke P2, and so did 6 of 2,800 with disasters alone. Sweeps with other settings added more. None showed two writers at once
+on true words. We sorted them by reading their logs.
+
+| What happened | Seeds | Whose fault |
+|---|---|---|
+| A region used a doubt that the other had never recorded | 4008931; with disasters alone 1103, 1324, 2534 | The system's |
+| A takeover raised a tenant a second time for one doubt | 8100796; with disasters alone 1659 | The system's |
+| A false `vouch` gave a region its lease, so no doubt was counted even when the regions met | 4007727, 4013673 | The system's |
+| Two true rivals tied | 4004302 | Nobody's: [no design orders them](what-no-design-can-do.md#what-stands) |
+| A repeat was answered truly, by a takeover that was later lost | 4004598; with disasters alone 1958 | The checker's |
+| A takeover on a false word was lost, and the checker dated its write by the first attempt, before the word | 4001859, 4004476, 4015130 | The checker's |
+| Old disks made an earlier term ripe again, which overwrote the count of doubts that an invariant compared with | With disasters alone 2264 | The simulator's |
+
+Most seeds take other paths on later commits, so their passing there proves little; five that still failed just before the change are kept. Each bug of the system's has a story in `internal/core/forgotten_test.go`
+that failed first. The corrections to the checker and the simulator were applied to the old commits too, where the runs that they concern then passed.
+
+## A doubt that only one region knows
+
+West restarts, counts a doubt and takes over before East has heard of it. If West then loses its disks, it counts the same doubt again, and lands below its own takeover.
+
+| Option | Why not, or why |
+|---|---|
+| A larger margin | What is forgotten includes a raise, so the margin would have to exceed itself |
+| The region that confirms counts the doubt | Then the restarted region is the one that may not have heard |
+| Epochs from the wall clock | No promise may rest on one |
+| **Propose the doubt, and wait until the other region has reserved it** | Chosen. It costs a round trip and two commits, only in a restart that raises epochs anyway |
+
+A takeover includes every reserved doubt, since the other region may be using it. `model/doubts.pml` had allowed a takeover only before the first restart, which is why it had
+not found this. It now allows one after, and fails without the wait.
+
+## A raise that was made twice
+
+A takeover added 6 for each doubt that the other region's log had not yet shown, even to its own tenants, which it had raised already. We had thought that too much was harmless.
+It is not: the other region cannot know of the excess, and its own takeover lands below. East wrote under epoch 17, and West then under 16.
+
+We could have corrected that sum. Instead a raise adds 1,000,000, so an epoch shows how many raises it has had, and raising it again changes nothing. Raises then commute with moves and takeovers,
+and no margin needs an argument. The price is long epochs after a power loss in both regions, and two more numbers in a tenant's row.
+
+Our first draft counted the millions from zero. A tenant restored from a backup may begin at any epoch, and would not have been raised, so they count from its first epoch.
+
+One guess was wrong. We took seed 1103 for a takeover that had missed so many terms that it passed the margin of 6. A story with that shape passed on the old code, since the other region
+makes up for the same terms. The seed had a doubt that East never heard of.
+
+## What is still open
+
+- **A `vouch` in the middle of the agreement.** The vouched region may hold a reservation that the other lacks. If its takeover includes that doubt and is then lost, the next doubt is the same one.
+  If it left the doubt out, it could land below a takeover by the other region, which may have reserved it after all. More rounds seem to close both. We found this by reasoning; no seed has, and the simulator
+  calls every such vouch false.
+- **A takeover on a false `confirm_down` that is then lost.** The other region never stopped, and has no cause for doubt. To raise at every unproved restart would cover it, but would refuse every client that names an epoch,
+  in the healthy region too, at each power loss of the other.
+
+## Afterwards
+
+SWEEPS
