@@ -56,4 +56,13 @@ makes up for the same terms. The seed had a doubt that East never heard of.
 
 ## Afterwards
 
-SWEEPS
+We swept again, with new seeds or new settings. No run showed a fault of the system's. Five showed gaps in how rivals are judged, and each is corrected:
+
+| Faults | Seeds | Failed |
+|---|---|---|
+| As drawn | 2,000 | 0 |
+| Disasters alone | 3,000 | 1: a true repeat by a rival that was then lost |
+| Disasters, lost disks, freezes, moves and failbacks | 700 | 0 |
+| Unwitnessed disasters alone | 800 | 0 |
+| Those, other disasters and freezes, between two sites | 4,200 | 4: two more such repeats; the later of a tie blamed for writing; rivals that the simulator had not declared |
+| Disasters, false words, lost disks, freezes and moves, after those corrections | 1,200 | 0 |
