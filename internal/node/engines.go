@@ -3,9 +3,11 @@ package node
 import (
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/lsm"
+	"tidewell.dev/homeport/internal/system/btree"
 )
 
 // engines are those that are being compared, by the names that Config.Store takes.
 var engines = map[string]engine.Opener{
 	"pebble": lsm.Open,
+	"bolt":   btree.Open,
 }
