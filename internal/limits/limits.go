@@ -75,6 +75,7 @@ const (
 	RequestBytes  = 6 << 20
 	BatchBytes    = 8 << 20
 	BatchRequests = 4096
+	MessageFields = 64 // of one protobuf message, known or not, besides the items of its lists
 )
 
 // What clients may hold of a node.

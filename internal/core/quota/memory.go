@@ -93,7 +93,7 @@ func (m *Memory) add(p Payer, bytes int) {
 const (
 	requestBytes = 1 << 10  // its decoded form, its job and its timers
 	itemBytes    = 256      // an operation of a commit, which can be five bytes on the wire
-	nameBytes    = 32       // a tenant of a move
+	nameBytes    = 32       // a tenant of a move, or any other string in a list
 	listBytes    = 15 << 10 // a usual page
 	// A question that is put to every shard, or to every node, holds their answers until the last has come.
 	surveyBytes = 256 << 10
@@ -102,11 +102,15 @@ const (
 	waitingBytes = 7 << 10
 )
 
+// ListWeight returns what so many items of lists take once they are decoded, beyond their own bytes.
+func ListWeight(messages, strings int) int { return itemBytes*messages + nameBytes*strings }
+
 // Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
 // a write is also encoded, and then put in a packet or a log. Fields that this node does not know are kept with
 // the request, and count like the rest.
 func Weight(request *pb.Request, encoded int) int {
-	weight := requestBytes + 3*encoded + itemBytes*len(request.GetCommit().GetOps()) + nameBytes*len(request.GetMove().GetTenants())
+	weight := requestBytes + 3*encoded +
+		ListWeight(len(request.GetCommit().GetOps()), len(request.GetMove().GetTenants())+len(request.GetClearLosses().GetIds()))
 	if request.Token() != "" || request.GetReadLog() != nil {
 		weight += waitingBytes
 	}

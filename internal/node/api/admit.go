@@ -97,8 +97,8 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, 
 // loneCopies of its answer are made for a call: one from the backend's memory, and one encoded, which grows as it is written.
 const loneCopies = 3
 
-// call serves one request that came by itself, and gives the response to deliver.
-func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
+// call serves one request that came by itself and had so many bytes, and gives the response to deliver.
+func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Request, encoded int, deliver func(*pb.Response)) {
 	if request.Writes() && s.thaw.abandoned(ctx) {
 		deliver(errGone.Response())
 		return
@@ -107,9 +107,9 @@ func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Re
 		deliver(refusal.Response())
 		return
 	}
-	p, refusal := s.admit(caller, request, request.SizeVT(), s.now())
+	p, refusal := s.admit(caller, request, encoded, s.now())
 	if refusal != nil {
-		s.time.holdBack(ctx, p.held.Payer, loneRefusalTime+time.Duration(p.held.Bytes)*refusedByteTime, s.now())
+		s.time.holdBack(ctx, p.held.Payer, refusalTime(loneRefusalTime, request, encoded), s.now())
 		deliver(refusal.Response())
 		return
 	}
@@ -117,7 +117,7 @@ func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Re
 		request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
 	replies := make(chan answer, 1)
-	b := s.newBatch(ctx, caller, []pass{p}, loneCopies, func(a answer) {
+	b := s.newBatch(ctx.Done(), caller, []pass{p}, loneCopies, func(a answer) {
 		a.Response = a.CloneVT()
 		replies <- a
 	})

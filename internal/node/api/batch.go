@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"sync/atomic"
 	"unsafe"
 
@@ -11,9 +10,11 @@ import (
 )
 
 // batch is admitted requests that arrived together, from their admission until the last is answered.
+//
+// It can outlive its call by half a minute. So it must not point at the call or its context, nor may deliver and served: see mailbox.
 type batch struct {
 	server  *Server
-	ctx     context.Context // ends when the caller has gone
+	gone    <-chan struct{} // is closed when the caller has gone
 	actor   string
 	arrived machine.Instant
 	// A caller may use any ids, even the same one twice, so the backend sees an index into passes instead.
@@ -39,8 +40,8 @@ type answer struct {
 	held quota.Holding
 }
 
-func (s *Server) newBatch(ctx context.Context, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
-	b := &batch{server: s, ctx: ctx, actor: caller.Name, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
+func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
+	b := &batch{server: s, gone: gone, actor: caller.Name, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
 	b.held = quota.Holding{Payer: quota.PayerOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
 	b.reply = b.answer
 	b.unanswered.Store(int32(len(passes)))
@@ -77,6 +78,16 @@ func (b *batch) submit(canSpare bool) {
 		b.server.ordinary.add(b.held.Payer, task{batch: b, passes: b.passes[:reads], then: b.served}, canSpare)
 	} else if b.served != nil {
 		b.served()
+	}
+}
+
+// abandoned reports whether the caller has gone.
+func (b *batch) abandoned() bool {
+	select {
+	case <-b.gone:
+		return true
+	default:
+		return false
 	}
 }
 

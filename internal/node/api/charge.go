@@ -27,6 +27,8 @@ const (
 	batchedRefusalTime = 2 * time.Microsecond
 	loneRefusalTime    = 30 * time.Microsecond
 	refusedByteTime    = time.Nanosecond // for each byte of its weight
+	// To receive bytes of a batch that are in none of its requests.
+	paddingByteTime = 3 * time.Nanosecond
 	// To carry a request to the node that then sheds it.
 	shedTime     = 20 * time.Microsecond
 	shedByteTime = 5 * time.Nanosecond // for each byte of its weight
@@ -49,10 +51,14 @@ func (a *accounts) delegated(p *pass) *quota.Time {
 	return &a.delegatedReads
 }
 
+func (a *accounts) farOverdrawn(p *pass, now machine.Instant) bool {
+	return a.delegated(p).Overdraft(p.held.Payer, now) > mostDelegatedOverdraft
+}
+
 // mayDelegate reports whether a payer may give the core more to do, and charges it for what is known beforehand.
 func (a *accounts) mayDelegate(p *pass, now machine.Instant) bool {
 	switch account := a.delegated(p); {
-	case account.Overdraft(p.held.Payer, now) > mostDelegatedOverdraft:
+	case a.farOverdrawn(p, now):
 		return false
 	case p.request.GetRoutes() != nil:
 		account.Charge(p.held.Payer, routesTime, now)
@@ -73,6 +79,11 @@ func (a *accounts) settle(p *pass, response answer, now machine.Instant) {
 	case refusal.GetCode() == pb.Code_CODE_OVERLOADED && refusal != errNoTime && refusal != errNoMemory: // those are the lanes' own
 		a.delegated(p).Charge(p.held.Payer, shedTime+time.Duration(p.held.Bytes)*shedByteTime, now)
 	}
+}
+
+// refusalTime is the price of a refused request that had so many bytes on the wire.
+func refusalTime(base time.Duration, request *pb.Request, encoded int) time.Duration {
+	return base + time.Duration(quota.Weight(request, encoded))*refusedByteTime
 }
 
 // holdBack charges a payer for requests that were refused at the door, and waits out its overdraft. A caller

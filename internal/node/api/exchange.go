@@ -26,6 +26,8 @@ type exchange struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	spell  *spell // in which it began
+	// mailbox is where its batches' answers come.
+	mailbox *mailbox
 
 	wake  chan struct{} // the queue has something
 	flush chan struct{} // send it without waiting for the gap
@@ -53,7 +55,9 @@ func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
 	defer s.meter.streams.Dec()
 	e := &exchange{server: s, stream: stream, from: connectionOf(stream.Context()), wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	e.ctx, e.end = context.WithCancelCause(stream.Context())
-	e.spell = s.thaw.spell.Load()
+	e.spell, e.mailbox = s.thaw.spell.Load(), &mailbox{memory: s.memory}
+	e.mailbox.exchange.Store(e)
+	defer e.mailbox.exchange.Store(nil)
 	defer context.AfterFunc(s.draining, e.close)()
 	defer context.AfterFunc(e.spell, func() { e.end(statusOf(errFrozen)) })()
 	// Only this function's return unblocks a call on the stream, so it makes none itself.
@@ -89,9 +93,6 @@ func (e *exchange) receive() {
 	var frame codec.Frame
 	var encoded [][]byte
 	for e.awaitRoom() {
-		if cap(frame) > keptFrameBytes || cap(encoded) > keptFrameBytes/32 {
-			frame, encoded = nil, nil
-		}
 		if err := e.stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
 			e.close()
 			return
@@ -100,25 +101,40 @@ func (e *exchange) receive() {
 			return
 		}
 		caller, refusal := e.server.caller(e.ctx)
-		if refusal == nil {
-			encoded, refusal = validate.Batch(encoded[:0], frame)
+		if refusal != nil {
+			e.end(statusOf(refusal))
+			return
 		}
-		var wasted time.Duration
+		encoded, refusal = validate.Batch(encoded[:0], frame)
+		wasted := paddingTime(frame, encoded)
 		switch {
 		case refusal != nil:
-			e.end(statusOf(refusal))
 		case len(encoded) == 0:
 			e.ping()
 		default:
-			wasted = e.admit(caller, encoded)
+			wasted += e.admit(caller, encoded)
 		}
 		e.from.consumed(len(frame))
-		// An application's stream is never held back, since that would stop all its tenants for one's flood.
-		if wasted > 0 && caller.Tenant != "" {
-			frame, encoded = nil, nil
+		if cap(frame) > keptFrameBytes || cap(encoded) > keptFrameBytes/32 {
+			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
+		}
+		if wasted > 0 {
 			e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), wasted, e.server.now())
 		}
+		if refusal != nil {
+			e.end(statusOf(refusal))
+		}
 	}
+}
+
+// paddingTime is the price of receiving the bytes of a batch that are in none of its requests.
+func paddingTime(frame []byte, requests [][]byte) time.Duration {
+	const framingBytes = 5 // of a request's tag and length, at most
+	padding := len(frame)
+	for _, request := range requests {
+		padding -= framingBytes + len(request)
+	}
+	return time.Duration(max(padding, 0)) * paddingByteTime
 }
 
 // awaitRoom holds back a client that has too much under way, and reports whether the stream goes on.
@@ -160,6 +176,9 @@ func (e *exchange) ping() {
 }
 
 // admit starts a batch's requests, and returns the time that went on those which it refused.
+//
+// To hold back an application's stream would stop all its tenants for one's flood. So an application answers
+// only for requests that are forbidden or beyond the interface's limits, which it could have seen for itself.
 func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.Duration) {
 	e.mu.Lock()
 	e.open += len(encoded)
@@ -168,25 +187,25 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.D
 	passes, now := make([]pass, 0, len(encoded)), e.server.now()
 	for _, bytes := range encoded {
 		var p pass
-		request, refusal := validate.Decode(bytes)
-		if refusal != nil {
-			e.server.meter.unknown.count(refusal.Code)
-		} else {
+		request, refusal := e.server.decode(e.ctx, caller, bytes)
+		if refusal == nil {
 			p, refusal = e.server.admit(caller, request, len(bytes), now)
 		}
-		if refusal != nil {
-			e.refuse(request.Id, refusal)
-			wasted += batchedRefusalTime + time.Duration(quota.Weight(request, len(bytes)))*refusedByteTime
-		} else {
+		if refusal == nil {
 			passes = append(passes, p)
+			continue
+		}
+		e.refuse(request.Id, refusal)
+		if caller.Tenant != "" || refusal.Code == pb.Code_CODE_FORBIDDEN || request.Body == nil {
+			wasted += refusalTime(batchedRefusalTime, request, len(bytes))
 		}
 	}
 	if len(passes) == 0 {
 		e.worked()
 		return wasted
 	}
-	b := e.server.newBatch(e.ctx, caller, passes, 1, e.enqueue)
-	b.spell, b.served = e.spell, e.worked
+	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
+	b.spell, b.served = e.spell, e.mailbox.served
 	b.submit(false)
 	return wasted
 }

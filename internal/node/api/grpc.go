@@ -16,7 +16,6 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -103,17 +102,20 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		if err := receive(&body); err != nil {
 			return nil, err
 		}
-		request, refusal := validate.Decode(protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
-		from.consumed(len(body))
-		if refusal != nil {
-			s.meter.unknown.count(refusal.Code)
-			return nil, statusOf(refusal)
-		}
+		size := len(body)
 		caller, refusal := s.caller(ctx)
 		if refusal != nil {
+			from.consumed(size)
 			return nil, statusOf(refusal)
 		}
-		s.call(ctx, caller, request, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
+		request, refusal := s.decode(ctx, caller, protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
+		body = nil // gRPC may keep the pointer for as long as the call waits
+		from.consumed(size)
+		if refusal != nil {
+			s.time.holdBack(ctx, payerOf(caller, request), refusalTime(loneRefusalTime, request, size), s.now())
+			return nil, statusOf(refusal)
+		}
+		s.call(ctx, caller, request, size, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
 		return answer, err
 	}
 }

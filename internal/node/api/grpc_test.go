@@ -183,6 +183,14 @@ func TestShutdownLetsRequestsFinish(t *testing.T) {
 	}
 }
 
+func decode(encoded []byte) (*pb.Request, *pb.Error) {
+	outline, refusal := validate.Measure(encoded)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return outline.Decode()
+}
+
 // FuzzBatch checks that whatever is admitted is still the same request when it is passed on.
 func FuzzBatch(f *testing.F) {
 	requests := []*pb.Request{
@@ -203,11 +211,11 @@ func FuzzBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded, _ := validate.Batch(nil, data)
 		for _, bytes := range encoded {
-			request, refusal := validate.Decode(bytes)
+			request, refusal := decode(bytes)
 			if refusal != nil || validate.Request(request) != nil {
 				continue
 			}
-			again, refusal := validate.Decode(must(request.MarshalVT()))
+			again, refusal := decode(must(request.MarshalVT()))
 			if refusal != nil || validate.Request(again) != nil || again.Id != request.Id || again.Tenant() != request.Tenant() {
 				t.Errorf("%v is admitted, but would reach another node as %v, %v", request, again, refusal)
 			}

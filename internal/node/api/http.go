@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -52,13 +51,13 @@ func (s overHTTP) Reserve(caller *pb.Credential, tenant string, bytes int) (rele
 }
 
 func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
-	s.call(ctx, caller, request, deliver)
+	s.call(ctx, caller, request, request.SizeVT(), deliver)
 }
 
 func (s overHTTP) Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error) {
 	s.meter.tallyOf(request).count(refusal.Code)
 	read := min(max(r.ContentLength, 0), limits.RequestBytes)
-	s.time.holdBack(r.Context(), payerOf(caller, request), loneRefusalTime+time.Duration(quota.Weight(request, int(read)))*refusedByteTime, s.now())
+	s.time.holdBack(r.Context(), payerOf(caller, request), refusalTime(loneRefusalTime, request, int(read)), s.now())
 }
 
 func (s overHTTP) Ready() bool {

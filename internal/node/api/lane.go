@@ -149,7 +149,7 @@ func (l *lane) tooLate(f *flow, t task, now machine.Instant) bool {
 func (l *lane) serve(t task, shed bool, now, until machine.Instant) ([]pass, machine.Instant) {
 	switch {
 	case len(t.passes) == 0:
-	case t.ctx.Err() != nil:
+	case t.abandoned():
 		t.refuse(t.passes, errGone)
 	case t.frozen():
 		t.refuse(t.passes, errFrozen)

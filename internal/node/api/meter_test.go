@@ -42,7 +42,7 @@ func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
 		if refusal != nil {
 			t.Fatal(name, refusal)
 		}
-		b := s.newBatch(t.Context(), admin, []pass{p}, 1, func(answer) {})
+		b := s.newBatch(t.Context().Done(), admin, []pass{p}, 1, func(answer) {})
 		b.arrived = b.arrived.Add(-time.Second)
 		b.answer(c.response)
 		traffic := s.meter.traffic()

@@ -7,97 +7,148 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Two bytes of protobuf can stand for an empty message that takes a hundred in memory. So repeated
-// fields are counted in a client's bytes before those are decoded.
-
-var (
-	requestFields = (&pb.Request{}).ProtoReflect().Descriptor().Fields()
-	idField       = requestFields.ByName("id").Number()
-	commitField   = requestFields.ByName("commit").Number()
-	moveField     = requestFields.ByName("move").Number()
-)
-
-// The only repeated field of a RequestBatch, and that of a CommitRequest or a MoveRequest.
-const (
-	batchItems protowire.Number = 1
-	bodyItems  protowire.Number = 2
-)
-
 // Batch appends the encoded requests of a RequestBatch to a slice.
 func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
-	whole := scan(batch, func(number protowire.Number, value []byte, _ uint64) {
-		if number == batchItems && len(requests) <= limits.BatchRequests {
-			requests = append(requests, value)
+	const requestsField = 1
+	for others := 0; len(batch) > 0; {
+		f, rest, ok := nextField(batch)
+		switch batch = rest; {
+		case !ok:
+			return nil, Invalid("the batch is not protobuf")
+		case f.number != requestsField:
+			if others++; others > limits.MessageFields {
+				return nil, tooManyFields()
+			}
+		case len(requests) == limits.BatchRequests:
+			return nil, TooLarge("a batch may have %d requests", limits.BatchRequests)
+		default:
+			requests = append(requests, f.bytes)
 		}
-	})
-	if len(requests) > limits.BatchRequests {
-		return nil, TooLarge("a batch may have %d requests", limits.BatchRequests)
 	}
-	return requests, That(whole, "the batch is not protobuf")
+	return requests, nil
 }
 
-// Decode returns a request, which has nothing but its id if it is refused.
-func Decode(encoded []byte) (*pb.Request, *pb.Error) {
-	request := &pb.Request{}
-	ops, tenants, sound := 0, 0, true
-	whole := scan(encoded, func(number protowire.Number, body []byte, integer uint64) {
-		switch number {
-		case idField:
-			request.Id = integer
-		case commitField:
-			ops += countItems(body, &sound)
-		case moveField:
-			tenants += countItems(body, &sound)
+// Outline is what is known of an encoded request before it is decoded.
+//
+// Two bytes of protobuf can stand for an empty message that takes a hundred in memory. So a request is first
+// measured, which allocates nothing and stops at the first item too many. If it turns out to be large, its
+// [Outline.Head] is enough to tell whether the caller may send it, and who pays for decoding it.
+type Outline struct {
+	ID uint64
+	// Messages and Strings count the items of all its lists.
+	Messages, Strings int
+
+	encoded []byte
+	body    field
+}
+
+// Measure outlines a request. The outline has the id even if the request is refused, where that can be read.
+func Measure(encoded []byte) (Outline, *pb.Error) {
+	o := Outline{encoded: encoded}
+	for fields := 0; len(encoded) > 0; fields++ {
+		f, rest, ok := nextField(encoded)
+		switch encoded = rest; {
+		case !ok:
+			return o, notProtobuf()
+		case fields == limits.MessageFields:
+			return o, tooManyFields()
+		case f.number == idField:
+			o.ID = f.integer
+		case requestShape.field(f.number).message == nil:
+		case o.body.number != 0:
+			// The decoder would make each of them, and keep the last.
+			return o, Invalid("a request has one body")
+		default:
+			o.body = f
 		}
-	})
-	id := request.Id
-	switch {
-	case len(encoded) > limits.RequestBytes:
-		return request, TooLarge("a request may take %d bytes; split it", limits.RequestBytes)
-	case ops > limits.CommitOps:
-		return request, TooManyOps()
-	case tenants > limits.MoveTenants:
-		return request, TooManyTenants()
-	case !whole || !sound || request.UnmarshalVT(encoded) != nil:
-		return &pb.Request{Id: id}, Invalid("the request is not protobuf")
+	}
+	if len(o.encoded) > limits.RequestBytes {
+		return o, TooLarge("a request may take %d bytes; split it", limits.RequestBytes)
+	}
+	refusal := o.count(requestShape.field(o.body.number).message, o.body.bytes)
+	return o, refusal
+}
+
+// count adds up the items of a message's lists, and of those within it.
+func (o *Outline) count(s *shape, message []byte) *pb.Error {
+	const leastFieldBytes = 2
+	if s == nil || s.flat && len(message) <= leastFieldBytes*limits.MessageFields {
+		return nil
+	}
+	for fields := 0; len(message) > 0; {
+		f, rest, ok := nextField(message)
+		known := s.field(f.number)
+		switch message = rest; {
+		case !ok:
+			return notProtobuf()
+		case known.list == nil:
+			if fields++; fields > limits.MessageFields {
+				return tooManyFields()
+			}
+		case o.Messages+o.Strings >= known.list.most:
+			return known.list.tooMany()
+		case known.message != nil:
+			o.Messages++
+		default:
+			o.Strings++
+		}
+		if refusal := o.count(known.message, f.bytes); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// Head decodes a request that was measured, but for its lists, its unknown fields and whatever is too long to be valid.
+func (o *Outline) Head() *pb.Request {
+	head, s := &pb.Request{Id: o.ID}, requestShape.field(o.body.number).message
+	if s == nil {
+		return head
+	}
+	var kept []byte
+	for message := o.body.bytes; len(message) > 0; {
+		f, rest, _ := nextField(message) // What is damaged has no rest, and Decode refuses it.
+		if known := s.field(f.number); known.scalar && len(f.bytes) <= limits.OpaqueBytes {
+			kept = append(kept, message[:len(message)-len(rest)]...)
+		}
+		message = rest
+	}
+	_ = head.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, o.body.number, protowire.BytesType), kept)) // Likewise.
+	return head
+}
+
+// Decode returns a request that was measured. It shares no memory with the encoded one.
+func (o *Outline) Decode() (*pb.Request, *pb.Error) {
+	request := &pb.Request{}
+	if request.UnmarshalVT(o.encoded) != nil {
+		return &pb.Request{Id: o.ID}, notProtobuf()
 	}
 	return request, nil
 }
 
-// countItems clears sound if it could not count to the end: the decoder is more forgiving than scan.
-func countItems(body []byte, sound *bool) (count int) {
-	*sound = *sound && scan(body, func(number protowire.Number, _ []byte, _ uint64) {
-		if number == bodyItems {
-			count++
-		}
-	})
-	return count
+// field is one field on the wire, with its value if that is bytes or a varint.
+type field struct {
+	number  protowire.Number
+	bytes   []byte
+	integer uint64
 }
 
-// scan visits a message's fields, with the value of those that are bytes or varints, and reports
-// whether it reached the end.
-func scan(message []byte, visit func(number protowire.Number, bytes []byte, integer uint64)) bool {
-	for len(message) > 0 {
-		number, kind, n := protowire.ConsumeTag(message)
-		if n < 0 {
-			return false
-		}
-		message = message[n:]
-		var bytes []byte
-		var integer uint64
-		switch kind {
-		case protowire.BytesType:
-			bytes, n = protowire.ConsumeBytes(message)
-		case protowire.VarintType:
-			integer, n = protowire.ConsumeVarint(message)
-		default:
-			n = protowire.ConsumeFieldValue(number, kind, message)
-		}
-		if n < 0 {
-			return false
-		}
-		visit(number, bytes, integer)
-		message = message[n:]
+// nextField takes a message's first field. It refuses a group, which proto3 never sends, and in which any number of fields could hide.
+func nextField(message []byte) (f field, rest []byte, ok bool) {
+	number, kind, n := protowire.ConsumeTag(message)
+	if n < 0 || kind == protowire.StartGroupType {
+		return field{}, nil, false
 	}
-	return true
+	switch f.number, rest = number, message[n:]; kind {
+	case protowire.BytesType:
+		f.bytes, n = protowire.ConsumeBytes(rest)
+	case protowire.VarintType:
+		f.integer, n = protowire.ConsumeVarint(rest)
+	default:
+		n = protowire.ConsumeFieldValue(number, kind, rest)
+	}
+	if n < 0 {
+		return field{}, nil, false
+	}
+	return f, rest[n:], true
 }

@@ -40,3 +40,9 @@ func BadLimit() *pb.Error { return Invalid("limit must be from 1 to %d", limits.
 func TooManyLosses() *pb.Error {
 	return TooLarge("at most %d losses can be cleared at once; send several requests", limits.PageItems)
 }
+
+func tooManyFields() *pb.Error {
+	return TooLarge("a message may have %d fields besides its lists", limits.MessageFields)
+}
+
+func notProtobuf() *pb.Error { return Invalid("the request is not protobuf") }

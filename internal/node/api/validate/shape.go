@@ -1,0 +1,70 @@
+package validate
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// listBound is how many items a repeated field may have.
+type listBound struct {
+	most    int
+	tooMany func() *pb.Error
+}
+
+// listBounds has every repeated field that a request can hold. The program does not start if one is missing.
+var listBounds = map[protoreflect.FullName]*listBound{
+	"homeport.v1.CommitRequest.ops":      {limits.CommitOps, TooManyOps},
+	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
+	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
+}
+
+var (
+	requestDescriptor = (&pb.Request{}).ProtoReflect().Descriptor()
+	requestShape      = shapeOf(requestDescriptor)
+	idField           = requestDescriptor.Fields().ByName("id").Number()
+)
+
+// shape is a message's descriptor, in a form that is quick to consult.
+type shape struct {
+	fields []fieldShape // by number
+	flat   bool         // it has only scalars
+}
+
+// fieldShape is zero for a field that this node does not know.
+type fieldShape struct {
+	scalar  bool // one number or string
+	message *shape
+	list    *listBound
+}
+
+func (s *shape) field(number protowire.Number) fieldShape {
+	if int(number) < len(s.fields) {
+		return s.fields[number]
+	}
+	return fieldShape{}
+}
+
+func shapeOf(message protoreflect.MessageDescriptor) *shape {
+	s := &shape{flat: true}
+	for i := range message.Fields().Len() {
+		descriptor := message.Fields().Get(i)
+		f := fieldShape{list: listBounds[descriptor.FullName()]}
+		if descriptor.Cardinality() == protoreflect.Repeated && (f.list == nil || descriptor.IsPacked()) {
+			panic(fmt.Sprintf("validate: the list %s has no bound, or is packed and cannot be counted", descriptor.FullName()))
+		}
+		if descriptor.Message() != nil {
+			f.message = shapeOf(descriptor.Message())
+		}
+		f.scalar = f.list == nil && f.message == nil
+		for len(s.fields) <= int(descriptor.Number()) {
+			s.fields = append(s.fields, fieldShape{})
+		}
+		s.fields[descriptor.Number()], s.flat = f, s.flat && f.scalar
+	}
+	return s
+}
