@@ -4,7 +4,7 @@
 // and syncs with pulses and leases. So work waits here instead, where it can still be put in a fair
 // order, or refused. There are four lanes, each with a window of what it may have under way:
 //
-//   - Clients' writes, within each tenant's allowance. Tenants take turns (writes.go).
+//   - Clients' writes, within each tenant's allowance. Credentials take turns, and within each its tenants (writes.go).
 //   - What a tenant sends beyond its allowance.
 //   - What the other region's clients are writing now.
 //   - What can wait: catch-up, re-seeds, undo and moves.
@@ -22,6 +22,7 @@ package admission
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -79,7 +80,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[string]*tenant{}, probations: map[string]*probation{}, excess: c.pacedLane()}
+	c.writes = writes{control: c, tenants: map[string]*tenant{}, waitingBy: map[quota.Payer]int{}, probations: map[string]*probation{}, excess: c.pacedLane()}
 	return c
 }
 

@@ -42,9 +42,10 @@ func (n *node) work(cost Cost, done func()) {
 
 // traffic is writes that arrive at random, whether or not earlier ones were answered.
 type traffic struct {
-	perSecond int
-	waits     []time.Duration
-	shed      int
+	perSecond  int
+	credential string
+	waits      []time.Duration
+	shed       int
 }
 
 type write struct {
@@ -67,7 +68,7 @@ func (n *node) offer(name string, tenants, perSecond int, cost Cost) *traffic {
 	var send func()
 	send = func() {
 		if t.perSecond > 0 {
-			n.Write(fmt.Sprint(name, random.IntN(tenants)), cost, n.m.Now().Add(3*time.Second), write{n, t, cost, n.world.Now()})
+			n.Write(t.credential, fmt.Sprint(name, random.IntN(tenants)), cost, n.m.Now().Add(3*time.Second), write{n, t, cost, n.world.Now()})
 			n.world.After(time.Duration(random.ExpFloat64()/float64(t.perSecond)*float64(time.Second)), send)
 		}
 	}
@@ -166,7 +167,7 @@ func TestATenantPaysAfterwardsForWhatItsWritesRead(t *testing.T) {
 	others, hog := n.offer("t", 1000, 1000, 1), &traffic{}
 	var send func()
 	send = func() {
-		n.Write("hog", 24, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: hog}})
+		n.Write("", "hog", 24, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: hog}})
 		n.world.After(time.Millisecond, send)
 	}
 	send()
@@ -297,5 +298,15 @@ func TestALargeWriteDoesNotWaitBehindADrain(t *testing.T) {
 	large := n.offer("t", 10, 5, 2*allowance)
 	if n.settle(large); large.shed > 0 || large.p99() > 125*time.Millisecond {
 		t.Errorf("their p99 was %v, and %d were shed", large.p99(), large.shed)
+	}
+}
+
+func TestACredentialThatFloodsManyTenantsHasNoOtherShed(t *testing.T) {
+	n := newNode()
+	flood, neighbour := n.offer("many", 40_000, 3*capacity, 1), n.offer("neighbour", 1, 100, 1)
+	flood.credential, neighbour.credential = "importer", "shop"
+	n.settle(flood, neighbour)
+	if neighbour.shed > 0 || flood.shed == 0 || flood.served() < capacity*9/10 {
+		t.Errorf("%d of the neighbour's writes were shed; of the flood's, %d were shed and %d served a second", neighbour.shed, flood.shed, flood.served())
 	}
 }

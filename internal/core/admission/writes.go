@@ -48,16 +48,19 @@ type Pass struct {
 type writes struct {
 	control *Control
 	tenants map[string]*tenant // with anything waiting or under way
-	line    []*tenant          // whose next write fits their allowance
-	flying  Cost
-	excess  *pacedLane // for the other tenants
+	// line has those whose next write fits their allowance. Credentials take turns in it, or one that named
+	// 4,000 tenants would put 4,000 writes in front of each of the others'.
+	line   quota.Queue[*tenant]
+	flying Cost
+	excess *pacedLane // for the other tenants
 
 	probations map[string]*probation // of the tenants that have lately made costly writes
 
-	waiting  int // writes, of all tenants
-	backlog  quota.Backlog
-	serving  bool
-	sweeping bool
+	waiting   int                 // writes, of all tenants
+	waitingBy map[quota.Payer]int // the same, of each credential that has any
+	backlog   quota.Backlog
+	serving   bool
+	sweeping  bool
 }
 
 type tenant struct {
@@ -69,12 +72,13 @@ type tenant struct {
 
 type waiter struct {
 	Writer
+	credential     quota.Payer
 	cost           Cost
 	asked, expires machine.Instant
 }
 
-// Write admits or sheds a tenant's write, by its deadline and perhaps at once.
-func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer Writer) {
+// Write admits or sheds a tenant's write under a credential, by its deadline and perhaps at once.
+func (c *Control) Write(credential, name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
 	c.wrote = c.m.Now()
 	t := w.tenants[name]
@@ -83,12 +87,13 @@ func (c *Control) Write(name string, cost Cost, deadline machine.Instant, writer
 		w.tenants[name] = t
 	}
 	now := c.m.Now()
-	next := waiter{writer, cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
-	if len(w.line)+len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, cost) {
+	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
+	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, cost) {
 		w.admit(t, next)
 		return
 	}
 	t.waiting, w.waiting = append(t.waiting, next), w.waiting+1
+	w.waitingBy[next.credential]++
 	w.place(t)
 	w.serve()
 	w.sweepSoon()
@@ -117,8 +122,12 @@ func (w *writes) ready(t *tenant) bool { return len(t.waiting) > 0 && !w.held(t,
 func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
 
 func (w *writes) take(t *tenant) waiter {
+	first := pop(&t.waiting)
 	w.waiting--
-	return pop(&t.waiting)
+	if w.waitingBy[first.credential]--; w.waitingBy[first.credential] == 0 {
+		delete(w.waitingBy, first.credential)
+	}
+	return first
 }
 
 // place puts a tenant in the line for its next write, or forgets one that has nothing left.
@@ -131,7 +140,8 @@ func (w *writes) place(t *tenant) {
 	case !w.ready(t):
 	case t.fits():
 		if !t.inLine {
-			t.inLine, w.line = true, append(w.line, t)
+			t.inLine = true
+			w.line.Push(t.waiting[0].credential, t)
 		}
 	case !t.inExcess:
 		t.inExcess = true
@@ -144,8 +154,8 @@ func (w *writes) serve() {
 		return
 	}
 	w.serving = true
-	for len(w.line) > 0 && w.flying < w.control.window {
-		t := pop(&w.line)
+	for !w.line.Empty() && w.flying < w.control.window {
+		t, _ := w.line.Pop(w.line.Next())
 		w.shedLate(t)
 		t.inLine = false
 		if w.ready(t) && t.fits() {
@@ -154,7 +164,7 @@ func (w *writes) serve() {
 		w.place(t)
 	}
 	w.serving = false
-	if len(w.line) == 0 {
+	if w.line.Empty() {
 		w.backlog = quota.Backlog{} // Whatever still waits is beyond some tenant's allowance.
 	} else {
 		w.backlog.Observe(w.waiting, w.control.m.Now())
@@ -195,10 +205,16 @@ func (w *writes) excessPace(cost Cost) float64 {
 
 // shedLate sheds from the front, so that those who are served have not waited long either.
 func (w *writes) shedLate(t *tenant) {
-	now := w.control.m.Now()
-	for len(t.waiting) > 0 && (now >= t.waiting[0].expires || w.backlog.Overloaded() && now.Sub(t.waiting[0].asked) > shortPatience) {
+	for now := w.control.m.Now(); len(t.waiting) > 0 && w.late(&t.waiting[0], now); {
 		w.take(t).Shed()
 	}
+}
+
+// late reports whether a write has waited for as long as it may. An overload shortens that only for the
+// credentials that have at least an even share of what waits, so that nobody is refused for another's flood.
+func (w *writes) late(next *waiter, now machine.Instant) bool {
+	return now >= next.expires ||
+		w.backlog.Overloaded() && now.Sub(next.asked) > shortPatience && w.waitingBy[next.credential]*len(w.waitingBy) >= w.waiting
 }
 
 // sweepSoon sees that late writes are shed even if no turn comes.

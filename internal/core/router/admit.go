@@ -21,8 +21,13 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 	}
 	request := j.GetRequest()
 	tenant, _ := tenantOf(request)
+	if request.GetCreateTenant() != nil {
+		// Each creation names another tenant, and would bring an allowance of its own. So all of one
+		// credential's count as one tenant's writes, under a name that no tenant can have.
+		tenant = "creations by " + j.Actor
+	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	r.Admission.Write(tenant, cost, j.deadline, &candidate{r, j, s})
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s})
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile.
