@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,17 +41,22 @@ func newConnections(limit int) *connections {
 // An operator's new connection is a stranger's too, until its headers have come, and a flood of strangers can fill the
 // memory in less than a round trip. So a connection is spared for graceTime, unless it holds more than a trifle: enough
 // to shake hands and send its headers. While too many are spared, the next ones wait in the kernel.
+//
+// The operator's may be the last of 4,096 there, and the smallest node spares a hundred at once. So graceTime must be
+// short, or those who send nothing would keep it waiting for most of a minute. A caller who is further away than that
+// is protected by its address instead: see users.
 const (
-	graceTime = time.Second
+	graceTime = 100 * time.Millisecond
 	trifle    = headerGrowth * httpBufferBytes
 )
 
 // connection is a caller's TCP connection, beneath any TLS.
 type connection struct {
 	net.Conn
-	table  *connections
-	number uint64 // rises with each connection
-	base   int    // what it holds when it is idle
+	table   *connections
+	number  uint64     // rises with each connection
+	base    int        // what it holds when it is idle
+	address netip.Addr // of the caller
 
 	spared atomic.Bool
 
@@ -80,7 +86,7 @@ func (l listener) Accept() (net.Conn, error) {
 	_ = t.newcomers.Acquire(context.Background(), int64(l.base+trifle)) // Only a context could make it fail.
 	t.mu.Lock()
 	t.opened++
-	c := &connection{Conn: accepted, table: t, number: t.opened, base: l.base}
+	c := &connection{Conn: accepted, table: t, number: t.opened, base: l.base, address: accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()}
 	c.spared.Store(true)
 	t.all[c] = struct{}{}
 	t.mu.Unlock()
@@ -161,10 +167,12 @@ func (t *connections) evict() {
 	}
 }
 
-// user is the connections of one credential, or of all strangers, with the first to be closed at the front: the largest, and then the oldest.
+// user is the connections of one credential, or of all strangers, with the first to be closed at the front: those
+// from the address that holds the most, of those the largest, and then the oldest.
 type user struct {
 	held        int
 	connections []weighed
+	byAddress   map[netip.Addr]int
 }
 
 type weighed struct {
@@ -181,12 +189,17 @@ func (t *connections) users() []*user {
 		c.mu.Lock()
 		name, held := c.user, c.held
 		c.mu.Unlock()
-		u := cmp.Or(byName[name], &user{})
-		u.held, u.connections, byName[name] = u.held+held, append(u.connections, weighed{c, held}), u
+		u := byName[name]
+		if u == nil {
+			u = &user{byAddress: map[netip.Addr]int{}}
+			byName[name] = u
+		}
+		u.held, u.connections = u.held+held, append(u.connections, weighed{c, held})
+		u.byAddress[c.address] += held
 	}
 	for _, u := range byName {
 		slices.SortFunc(u.connections, func(a, b weighed) int {
-			return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.number, b.number))
+			return cmp.Or(cmp.Compare(u.byAddress[b.address], u.byAddress[a.address]), cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.number, b.number))
 		})
 	}
 	return slices.Collect(maps.Values(byName))

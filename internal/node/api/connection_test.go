@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"net"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -65,5 +66,24 @@ func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
 	}
 	if operator.closed || importer.closed || !firstOfMany.closed || table.held.Load() > table.limit {
 		t.Errorf("closed: the operator's %v, the importer's %v, the hog's %v; %d bytes are held", operator.closed, importer.closed, firstOfMany.closed, table.held.Load())
+	}
+}
+
+func TestStrangersFromOneAddressDoNotCrowdOutOneFromAnother(t *testing.T) {
+	table := newConnections(8 << 20)
+	open := func(address string) *connection {
+		near, _ := net.Pipe()
+		table.opened++
+		c := &connection{Conn: near, table: table, number: table.opened, address: netip.MustParseAddr(address)}
+		table.all[c] = struct{}{}
+		c.hold(grpcConnectionBytes)
+		return c
+	}
+	slowOperator, firstOfMany := open("192.0.2.1"), open("192.0.2.2")
+	for range 100 {
+		open("192.0.2.2")
+	}
+	if slowOperator.closed || !firstOfMany.closed {
+		t.Errorf("closed: the operator's %v, the flood's first %v", slowOperator.closed, firstOfMany.closed)
 	}
 }
