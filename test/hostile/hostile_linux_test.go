@@ -7,7 +7,6 @@ import (
 	"time"
 
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/clusterfile"
@@ -51,6 +50,9 @@ func TestAttacks(t *testing.T) {
 		{"large commits", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(2, largeCommit(hog))) }},
 		{"large commits across the link", func(a *assault) { a.flood(4, a.tokens[visitor], pause, batch(2, largeCommit(visitor))) }},
 		{"commits of many tiny operations", tinyOperations},
+		{"requests that swell as they are decoded", swellingRequests},
+		{"idle strangers", idleStrangers},
+		{"creations", creations},
 	} {
 		t.Run(c.name, func(t *testing.T) { s.withstand(t, c.attack) })
 	}
@@ -61,6 +63,7 @@ func TestAttacks(t *testing.T) {
 		}
 	})
 	t.Run("padded gets that wait", func(t *testing.T) { s.withstandWaiting(t, paddedGets) })
+	t.Run("gets that wait on streams that have ended", func(t *testing.T) { s.withstandWaiting(t, abandonedGets) })
 	t.Run("lists that wait", func(t *testing.T) {
 		s.withstandWaiting(t, func(a *assault, after string) {
 			a.flood(1, a.tokens[visitor], time.Minute, batch(limits.BatchRequests, list(visitor, after)))
@@ -85,10 +88,15 @@ func (s *siege) withstandWaiting(t *testing.T, attack func(a *assault, after str
 }
 
 func paddedGets(a *assault, after string) {
-	const unknownField = 1000
 	request := get(visitor, after)
-	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), make([]byte, 4<<20)))
+	request.ProtoReflect().SetUnknown(padding(4 << 20))
 	a.flood(4, a.tokens[visitor], 0, batch(1, request))
+}
+
+// abandonedGets leaves a small get waiting on each of many streams. The batches' padding has the node close
+// those streams, while gRPC holds megabytes that they have not read.
+func abandonedGets(a *assault, after string) {
+	a.flood(64, a.tokens[visitor], 0, append(batch(1, get(visitor, after)), padding(7<<20)...))
 }
 
 func reflectionLeftUnread(a *assault) {
@@ -151,4 +159,32 @@ func failingCommit() *pb.Request {
 	}
 	ops[largeRecords-1].IfMatch = "another"
 	return commit(hog, ops...)
+}
+
+// swellingRequests sends lists of empty items, which take two bytes each on the wire. Most are in orders that the tokens do not allow.
+func swellingRequests(a *assault) {
+	move := &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{Tenants: make([]string, limits.MoveTenants)}}}
+	losses := &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: make([]string, 3_000_000)}}}
+	a.flood(16, a.tokens[hog], pause, batch(40, move))
+	a.flood(8, a.tokens[hog], pause, batch(1, losses))
+	a.flood(4, a.tokens["shop"], pause, batch(1, losses))
+}
+
+// idleStrangers opens more HTTP/2 connections than there is room for, and makes no call on them.
+func idleStrangers(a *assault) {
+	preface := calls(0, "", "", 0, nil)
+	for range 3000 {
+		a.attackers.Go(func() { a.hold(a.targets[0].GRPC, preface) })
+	}
+}
+
+// creations has each request name a tenant of its own, in the neighbour's shard.
+func creations(a *assault) {
+	var requests []*pb.Request
+	for i := 0; len(requests) < limits.BatchRequests; i++ {
+		if name := fmt.Sprint("new-", i); pb.ShardOf(name, shards) == pb.ShardOf(hog, shards) {
+			requests = append(requests, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: pb.East}}})
+		}
+	}
+	a.flood(1, a.tokens["importer"], pause, batch(1, requests...))
 }

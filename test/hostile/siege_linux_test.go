@@ -45,7 +45,7 @@ const (
 type siege struct {
 	*harness.Cluster
 	targets []clusterfile.Node
-	// tokens has a tenant's own token under its name, and an application's under "shop".
+	// tokens has a tenant's own token under its name, and two applications' under "shop" and "importer".
 	tokens map[string]string
 	// The neighbour is a tenant in the hog's shard, and uses the application's token.
 	neighbourName       string
@@ -77,8 +77,10 @@ func newSiege(t *testing.T) *siege {
 		s.tokens[tenant], err = s.operator.CreateCredential(ctx, tenant, "tenant", tenant)
 		s.Must(err)
 	}
-	s.tokens["shop"], err = s.operator.CreateCredential(ctx, "shop", "application", "")
-	s.Must(err)
+	for _, application := range []string{"shop", "importer"} {
+		s.tokens[application], err = s.operator.CreateCredential(ctx, application, "application", "")
+		s.Must(err)
+	}
 	for i := range largeRecords {
 		for _, tenant := range []string{hog, visitor} {
 			_, err = s.Client().Put(ctx, tenant, fmt.Sprint("large-", i), largeDocument())
@@ -127,6 +129,17 @@ func (s *siege) neighbourConnects(round int) error {
 		"Authorization", "Bearer "+s.tokens[s.neighbourName], "Connection", "close").OK()
 }
 
+// neighbourCalls reads at each node in turn, over a new gRPC connection. gRPC gives up on one that is not accepted in 20 s.
+func (s *siege) neighbourCalls(round int) error {
+	conn, err := dial(s.targets[round%nodes])
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = pb.NewHomeportClient(conn).List(bearing(context.Background(), s.tokens[s.neighbourName]), list(s.neighbourName, "").GetList())
+	return err
+}
+
 func (s *siege) operatorAsks(round int) error {
 	return s.Do(s.targets[round%nodes].Name, "POST", "/v1/failovers", `{"from":"west","dry_run":true}`, "Connection", "close").OK()
 }
@@ -144,7 +157,7 @@ type assault struct {
 func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
 	bystanders := map[string]func(round int) error{
 		"the neighbour's write": func(int) error { return s.neighbourWrites() }, "the neighbour's read": func(int) error { return s.neighbourReads() },
-		"the neighbour's new connection": s.neighbourConnects, "the operator's request": s.operatorAsks,
+		"the neighbour's new connection": s.neighbourConnects, "the neighbour's new call": s.neighbourCalls, "the operator's request": s.operatorAsks,
 	}
 	for what, try := range bystanders {
 		harness.Eventually(t, what+" before the attack", func() error { return errors.Join(try(0), try(1), try(2), try(3)) })

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/codec"
@@ -39,6 +40,12 @@ func batch(copies int, requests ...*pb.Request) codec.Frame {
 	return codec.Encode(&pb.RequestBatch{Requests: slices.Repeat(requests, copies)})
 }
 
+// padding returns a field that no message has.
+func padding(size int) []byte {
+	const unknownField = 1000
+	return protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), make([]byte, size))
+}
+
 // from starts so many attackers against each of East's nodes. One that returns starts again.
 func (a *assault) from(attackers int, attack func(target clusterfile.Node)) {
 	for _, target := range slices.Repeat(a.targets, attackers) {
@@ -50,16 +57,23 @@ func (a *assault) from(attackers int, attack func(target clusterfile.Node)) {
 	}
 }
 
+func dial(target clusterfile.Node) (*grpc.ClientConn, error) {
+	return grpc.NewClient(target.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Proto{}), grpc.MaxCallRecvMsgSize(1<<30)))
+}
+
+func bearing(ctx context.Context, token string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
 // stream opens a gRPC call on a connection of its own, and gives it to use.
 func (a *assault) stream(target clusterfile.Node, token, method string, use func(grpc.ClientStream)) {
-	conn, err := grpc.NewClient(target.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Proto{}), grpc.MaxCallRecvMsgSize(1<<30)))
+	conn, err := dial(target)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
-	ctx := metadata.AppendToOutgoingContext(a.ctx, "authorization", "Bearer "+token)
-	if stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err == nil {
+	if stream, err := conn.NewStream(bearing(a.ctx, token), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err == nil {
 		use(stream)
 	}
 }
