@@ -36,6 +36,7 @@ type Config struct {
 	FS          vfs.FS
 	Dir         string
 	OpenEngine  engine.Opener
+	NewJob      func() (rest func())
 	Cluster     string
 	MemoryBytes int64
 	CacheBytes  int64
@@ -87,7 +88,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
-		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, OpenEngine: c.OpenEngine,
+		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, OpenEngine: c.OpenEngine, NewJob: c.NewJob,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -114,8 +114,9 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	if c.Store == "bolt" {
 		store, cache = (store+cache)*3/2, 0 // its mappings are its cache, and are no part of the heap
 	}
+	files := pace.New(direct.New(vfs.Default), n.debt)
 	return core.Start(p, core.Config{
-		FS: pace.New(direct.New(vfs.Default), n.debt), Dir: c.Data, Watermark: watermark, OpenEngine: engines[c.Store],
+		FS: files, NewJob: files.NewJob, Dir: c.Data, Watermark: watermark, OpenEngine: engines[c.Store],
 		MemoryBytes: int64(store), CacheBytes: int64(cache), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,

@@ -32,6 +32,8 @@ type Config struct {
 	Log          *slog.Logger
 	// Fail ends the process, for a failure that no caller is waiting to hear of.
 	Fail func(error)
+	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.
+	NewJob func() (rest func())
 }
 
 // Opener opens an engine's folder, which may be empty. If the error is ErrDamaged, the caller sets the
@@ -51,6 +53,13 @@ type Engine interface {
 	Close() error
 }
 
+// Compactor is an engine that starts no work of its own, and is asked to reclaim room on the disk.
+type Compactor interface {
+	// Compact does a fraction of a second's work, and reports whether there may be more. Calls never overlap.
+	// After a failure the spaces hold what they did before.
+	Compact() (more bool, err error)
+}
+
 // Damage is a file that failed a check. Its spaces' reads may fail until they are replaced.
 type Damage struct {
 	File string
@@ -66,6 +75,8 @@ type Stats struct {
 	Debt int
 	// Busy says that background work is under way.
 	Busy bool
+	// CompactionDue says that the engine is a Compactor, and has work for Compact.
+	CompactionDue bool
 	// WrittenBytes counts what was written to files since the engine was opened.
 	WrittenBytes uint64
 }

@@ -26,6 +26,8 @@ type Config struct {
 	Shards int
 	// OpenEngine, if set, takes the place of the usual engine.
 	OpenEngine engine.Opener
+	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
+	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
 	MemoryBytes int64
 	// CacheBytes is for the values that state machines ask to have cached.
@@ -56,6 +58,7 @@ type Host struct {
 	respite    respite
 
 	saving       bool
+	compacting   bool
 	retiring     bool
 	keepLogUntil ticks
 

@@ -42,9 +42,10 @@ func (h *Host) probeDisk() {
 		return
 	}
 	h.probing = true
-	was := p
+	was, compactionDue := p, false
 	h.offLoop(func() error {
-		p.Debt = h.store.Engine().Stats().Debt
+		stats := h.store.Engine().Stats()
+		p.Debt, compactionDue = stats.Debt, stats.CompactionDue
 		p.Strained = p.Debt >= engine.StrainedDebt
 		return h.tendRoom(&p)
 	}, func(err error) {
@@ -56,6 +57,29 @@ func (h *Host) probeDisk() {
 		}
 		h.probing, p.Stalled = false, h.syncer.stalled()
 		h.pressure.Store(&p)
+		if compactionDue && !h.compacting {
+			h.compact()
+		}
+	})
+}
+
+// compact has the store reclaim room, a step at a time, until it has no more to do.
+func (h *Host) compact() {
+	h.compacting = true
+	var more bool
+	h.offLoop(func() (err error) {
+		more, err = h.store.Engine().(engine.Compactor).Compact()
+		return err
+	}, func(err error) {
+		h.compacting = false
+		switch {
+		case noRoom(err) || isDamage(err): // the store has reported damage, and eraseDamaged deals with it
+			h.m.Log().Warn("a compaction failed, and will be tried again", "error", err)
+		case err != nil:
+			h.must(err, "compacting the store")
+		case more:
+			h.compact()
+		}
 	})
 }
 

@@ -47,25 +47,32 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	if err != nil || !strings.HasSuffix(name, ".sst") || category == vfs.WriteCategoryUnspecified {
 		return file, err
 	}
-	return &table{File: newStrideWriter(file), fs: fs, rested: time.Now()}, nil
+	return &table{File: newStrideWriter(file), rest: fs.NewJob()}, nil
 }
 
 // table is written a block at a time, by a job that cannot make the next block but one meanwhile.
 type table struct {
 	vfs.File
-	fs     *FS
-	rested time.Time
-	owed   time.Duration // negative after a sleep that took longer than was asked
+	rest func()
 }
 
 func (t *table) Write(p []byte) (int, error) {
-	if worked := time.Since(t.rested); worked >= stint {
-		// A long gap was spent waiting for the disk or a core, not working.
-		t.owed += time.Duration(float64(min(worked, 2*stint)) * (1/t.fs.share() - 1))
-		began := time.Now()
-		time.Sleep(t.owed)
-		t.rested = time.Now()
-		t.owed = max(t.owed-t.rested.Sub(began), -4*stint)
-	}
+	t.rest()
 	return t.File.Write(p)
+}
+
+// NewJob returns what one job calls between small pieces of its work, to sleep when it has had its share.
+func (fs *FS) NewJob() (rest func()) {
+	rested := time.Now()
+	var owed time.Duration // negative after a sleep that took longer than was asked
+	return func() {
+		if worked := time.Since(rested); worked >= stint {
+			// A long gap was spent waiting for the disk or a core, not working.
+			owed += time.Duration(float64(min(worked, 2*stint)) * (1/fs.share() - 1))
+			began := time.Now()
+			time.Sleep(owed)
+			rested = time.Now()
+			owed = max(owed-rested.Sub(began), -4*stint)
+		}
+	}
 }

@@ -1,0 +1,220 @@
+package segments
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+)
+
+// draft is the next version of a space while it is being written. It is given the pages in order, each either
+// kept or as keys to be made into new bases. It keeps the first error, and does nothing after one.
+type draft struct {
+	space *space
+	next  *version
+	err   error
+	// rest lets the job yield to clients.
+	rest func()
+
+	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
+	// next. Kept apart, the short-lived leave segments that empty by themselves.
+	values, bases, deltas *stream
+	created               []uint64 // segments
+	written               int      // bytes
+	// replaced are the blocks that the next version will not have.
+	replaced []*handle
+
+	// pending has the keys from low on that are not yet in a page. hot says that readers were using their last page.
+	pending blockWriter
+	low     []byte
+	hot     bool
+
+	payload, cutBuffer []byte
+}
+
+// newDraft begins a version with another's segments and no pages. A small one goes into a single segment.
+func newDraft(from *version, small bool, rest func()) *draft {
+	s := from.space
+	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s}, deltas: &stream{space: s}}
+	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
+	if small {
+		d.bases, d.deltas = d.values, d.values
+	}
+	return d
+}
+
+func (d *draft) check(err error) { d.err = cmp.Or(d.err, err) }
+
+func (d *draft) write(to *stream, data []byte) location {
+	if to.size >= segmentBytes {
+		d.endSegment(to)
+	}
+	if d.err == nil && to.file == nil {
+		d.err = to.begin()
+		d.created = append(d.created, to.segment)
+	}
+	if d.err != nil {
+		return location{}
+	}
+	at, err := to.append(data)
+	d.check(err)
+	d.written += at.stored()
+	return at
+}
+
+// endSegment adds a stream's segment to the version. All of it is live, since a draft writes each key only once.
+func (d *draft) endSegment(s *stream) {
+	if s.file == nil || d.err != nil {
+		return
+	}
+	if d.err = s.end(); d.err == nil {
+		opened := segment{size: int64(s.size), live: int64(s.size)}
+		if opened.file, d.err = d.space.openSegment(s.segment); d.err == nil {
+			d.next.segments[s.segment] = opened
+		}
+	}
+}
+
+// store returns a payload for a value, or for a deletion if that is nil. It lasts until the next call.
+func (d *draft) store(value []byte) payload {
+	switch {
+	case value == nil:
+		return nil
+	case len(value) <= mostInlineBytes:
+		d.payload = append(append(d.payload[:0], 0), value...)
+	default:
+		d.payload = d.write(d.values, value).appendTo(d.payload[:0])
+	}
+	return d.payload
+}
+
+// release counts what lies at a location as dead.
+func (d *draft) release(at location) {
+	s := d.next.segments[at.segment]
+	if s.live -= int64(at.stored()); s.live < 0 && d.err == nil {
+		d.err = d.space.current.Load().damaged(at.segment, fmt.Errorf("its count of live bytes fell to %d", s.live))
+	}
+	d.next.segments[at.segment] = s
+}
+
+func (d *draft) releaseValue(p payload) {
+	if p.located() {
+		d.release(p.location())
+	}
+}
+
+func (d *draft) releaseBlock(h *handle) {
+	if h != nil {
+		d.release(h.at)
+		d.replaced = append(d.replaced, h)
+	}
+}
+
+// writeBlock puts the block in the cache too if readers would otherwise have to read it back.
+func (d *draft) writeBlock(to *stream, b block, hot bool) *handle {
+	h := &handle{at: d.write(to, b)}
+	if hot && d.err == nil {
+		h.touch()
+		d.space.store.cache.admit(h, bytes.Clone(b))
+	}
+	return h
+}
+
+// keep adds a page as it is.
+func (d *draft) keep(p page) {
+	d.endPage()
+	d.next.pages = append(d.next.pages, p)
+}
+
+// rewrite adds the keys of a page's blocks, each with what keep makes of its payload.
+func (d *draft) rewrite(p page, base, delta block, keep func(payload) payload) {
+	if d.pending.size() == 0 {
+		d.low, d.hot = p.low, false
+	}
+	d.hot = d.hot || p.base.resident() != nil
+	d.releaseBlock(p.base)
+	d.releaseBlock(p.delta)
+	var keys overlay
+	for keys.seek(base, delta, nil); keys.skipDeleted(); keys.next() {
+		d.add(keys.at.key, keep(keys.at.payload))
+	}
+	if !d.underfull() {
+		d.endPage()
+	}
+}
+
+// add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to grow.
+func (d *draft) add(key []byte, p payload) {
+	d.pending.add(key, p)
+	if tuning, runs := d.space.store.tuning, len(d.pending.offsets); d.pending.size() > tuning.pageBytes && runs >= tuning.pageRuns {
+		base, separator := d.pending.cut(runs*2/3, d.cutBuffer)
+		d.addPage(base)
+		d.low, d.cutBuffer = separator, base
+	}
+}
+
+// underfull reports whether some keys are pending that are too few for a page. The next page should be rewritten with them.
+func (d *draft) underfull() bool {
+	return d.pending.size() > 0 && d.pending.size() < d.space.store.tuning.pageBytes/6
+}
+
+func (d *draft) endPage() {
+	if d.pending.size() > 0 {
+		d.addPage(d.pending.finish())
+	}
+}
+
+func (d *draft) addPage(base block) {
+	d.next.pages = append(d.next.pages, page{low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located)})
+	d.rest()
+}
+
+// finish makes the contents of the new segments durable, and the version ready to commit.
+func (d *draft) finish() error {
+	d.endPage()
+	for _, s := range []*stream{d.values, d.bases, d.deltas} {
+		d.endSegment(s)
+	}
+	if len(d.next.pages) == 0 {
+		d.keep(page{})
+	}
+	d.next.pages[0].low = nil
+	maps.DeleteFunc(d.next.segments, func(_ uint64, s segment) bool { return s.live == 0 })
+	d.next.complete()
+	return d.err
+}
+
+// discard removes the segments of a draft that no manifest names.
+func (d *draft) discard() (err error) {
+	for _, s := range []*stream{d.values, d.bases, d.deltas} {
+		if s.file != nil {
+			_ = s.close() // its contents no longer matter
+		}
+	}
+	for _, number := range d.created {
+		if file := d.next.segments[number].file; file != nil {
+			_ = file.Close() // it was only read
+		}
+		if failure := d.space.store.fs.Remove(d.space.segmentPath(number)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	d.created = nil
+	return err
+}
+
+// builder implements engine.Builder.
+type builder struct{ *draft }
+
+func (b builder) Set(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	b.add(key, b.store(value))
+}
+
+func (b builder) Pause() error   { return b.err }
+func (b builder) Finish() error  { return b.finish() }
+func (b builder) Discard() error { return b.discard() }

@@ -1,0 +1,53 @@
+package segments
+
+import "encoding/binary"
+
+// mostInlineBytes is the largest value that is kept in its page. Idempotency records and tenants' rows
+// are smaller, and a location and a checksum would add half as much again to them.
+const mostInlineBytes = 64
+
+// payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the
+// value for one that is inline, and otherwise the value's location.
+type payload []byte
+
+func (p payload) deleted() bool { return len(p) == 0 }
+func (p payload) inline() bool  { return len(p) > 0 && p[0] == 0 }
+func (p payload) located() bool { return len(p) > 0 && p[0] != 0 }
+
+func (p payload) location() location {
+	n := numbers(p)
+	return n.location()
+}
+
+// location is where a value or a block lies. Its checksum follows it. Segments are numbered from one.
+type location struct {
+	segment      uint64
+	offset, size uint32
+}
+
+// stored returns how many bytes it takes in its segment.
+func (at location) stored() int { return int(at.size) + checksumBytes }
+
+func (at location) appendTo(b []byte) []byte {
+	return appendNumbers(b, at.segment, uint64(at.offset), uint64(at.size))
+}
+
+// numbers is a list of varints whose checksum has been checked.
+type numbers []byte
+
+func (n *numbers) next() uint64 {
+	number, size := binary.Uvarint(*n)
+	*n = (*n)[size:]
+	return number
+}
+
+func (n *numbers) location() location {
+	return location{n.next(), uint32(n.next()), uint32(n.next())}
+}
+
+func appendNumbers(b []byte, list ...uint64) []byte {
+	for _, number := range list {
+		b = binary.AppendUvarint(b, number)
+	}
+	return b
+}

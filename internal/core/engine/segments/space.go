@@ -1,0 +1,125 @@
+package segments
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
+)
+
+// space implements engine.Space.
+type space struct {
+	store       *Store
+	id          engine.SpaceID
+	current     atomic.Pointer[version]
+	lastSegment atomic.Uint64
+
+	// changing is held by whoever makes the next version, and guards all that follows.
+	changing sync.Mutex
+	sweep    *sweep
+	// older are the versions that may still have readers, and deleted are their files that the current one lacks.
+	older   []*version
+	deleted map[uint64]vfs.File
+	// lingering says that deleted is not empty, to those who lack the lock.
+	lingering atomic.Bool
+}
+
+// pin returns the current version, which the caller must close. Whoever replaces a version looks at its
+// readers afterwards. So either that sees this reader, or this reader sees the replacement and tries again.
+func (s *space) pin() *version {
+	for {
+		v := s.current.Load()
+		if v.readers.Add(1); s.current.Load() == v {
+			return v
+		}
+		v.Close()
+	}
+}
+
+func (s *space) View() engine.View { return s.pin() }
+
+func (s *space) Get(key, buffer []byte) ([]byte, error) {
+	v := s.pin()
+	defer v.Close()
+	return v.Get(key, buffer)
+}
+
+func (s *space) Iterate(within engine.Range) (engine.Iterator, error) {
+	v := s.pin()
+	defer v.Close()
+	return v.Iterate(within)
+}
+
+// NewBuilder makes one that never rests, since a snapshot's sender sets its pace.
+func (s *space) NewBuilder() engine.Builder {
+	return builder{newDraft(emptyVersion(s), false, func() {})}
+}
+
+func (s *space) Replace(with engine.Builder) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	d := newDraft(emptyVersion(s), true, nil)
+	if with != nil {
+		d = with.(builder).draft
+	} else if err := d.finish(); err != nil {
+		return err
+	}
+	for _, p := range s.current.Load().pages {
+		d.replaced = append(d.replaced, p.base, p.delta)
+	}
+	s.sweep = nil
+	return s.commit(d)
+}
+
+// conclude finishes a draft and commits it, or else removes what it wrote.
+func (s *space) conclude(d *draft) error {
+	if err := d.finish(); err != nil {
+		return errors.Join(err, d.discard())
+	}
+	return s.commit(d)
+}
+
+// commit makes a finished draft the current version, first on disk and then for readers.
+func (s *space) commit(d *draft) error {
+	// Even if this fails, the disk may have the new manifest. So only the next start can tell whether the new
+	// segments are needed, and the draft must not remove them.
+	d.created = nil
+	if err := s.writeManifest(d.next); err != nil {
+		return err
+	}
+	old := s.current.Swap(d.next)
+	s.older = append(s.older, old)
+	for _, h := range d.replaced {
+		s.store.cache.forget(h)
+	}
+	var err error
+	for _, number := range slices.Sorted(maps.Keys(old.segments)) {
+		if _, kept := d.next.segments[number]; !kept {
+			s.deleted[number] = old.segments[number].file
+			err = errors.Join(err, s.store.fs.Remove(s.segmentPath(number)))
+		}
+	}
+	s.closeDeleted()
+	return err
+}
+
+// closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
+func (s *space) closeDeleted() {
+	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
+	for number, file := range s.deleted {
+		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.segments[number].file != nil }) {
+			_ = file.Close() // it was only read
+			delete(s.deleted, number)
+		}
+	}
+	s.lingering.Store(len(s.deleted) > 0)
+}
+
+func (s *space) openSegment(number uint64) (vfs.File, error) {
+	return s.store.fs.Open(s.segmentPath(number), vfs.RandomReadsOption)
+}

@@ -1,0 +1,171 @@
+package segments
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/replica/durable"
+)
+
+// Store implements engine.Engine.
+type Store struct {
+	fs     vfs.FS
+	dir    string
+	tuning tuning
+	newJob func() (rest func())
+
+	cache   cache
+	written atomic.Uint64
+
+	mu     sync.Mutex
+	spaces map[engine.SpaceID]*space
+	damage []engine.Damage
+}
+
+// tuning has the sizes that are smaller on a simulated node, so that its few keys split pages and are compacted too.
+type tuning struct {
+	// A page is split when it has more than pageBytes and at least pageRuns. The manifest lists every page, so
+	// those with long keys must not have too few.
+	pageBytes, pageRuns int
+	// largeBytes of values are worth a segment of their own.
+	largeBytes int
+	// spareBytes of garbage in a space are never worth a compaction.
+	spareBytes int64
+}
+
+func tuningFor(c engine.Config) tuning {
+	pageBytes := int(min(max(c.MemoryBytes/1024, 256), 18<<10))
+	return tuning{
+		pageBytes: pageBytes, pageRuns: max(pageBytes/1536, 3),
+		largeBytes: int(min(c.UnsavedBytes/8, 256<<10)), spareBytes: c.UnsavedBytes / 8,
+	}
+}
+
+// Open is an engine.Opener. It reads the manifests, and nothing of the segments.
+func Open(c engine.Config) (engine.Engine, error) {
+	st := &Store{fs: c.FS, dir: c.Dir, tuning: tuningFor(c), newJob: c.NewJob, spaces: map[engine.SpaceID]*space{}}
+	if st.cache.room = c.MemoryBytes; st.newJob == nil {
+		st.newJob = func() func() { return func() {} }
+	}
+	// The last process may have died just after it renamed a manifest. If that were not made durable before the
+	// segments that only the old one names are removed, a power loss could bring the old one back without them.
+	if err := durable.SyncFolder(c.FS, c.Dir); err != nil {
+		return nil, err
+	}
+	names, err := c.FS.List(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	if err = st.load(names, c.Log); err == nil {
+		err = st.removeUnnamed(names)
+	}
+	if err != nil {
+		return nil, errors.Join(err, st.Close())
+	}
+	return st, nil
+}
+
+// load opens every space that has a manifest. One that is damaged is left empty, which to Raft is a wiped disk.
+func (st *Store) load(names []string, log *slog.Logger) error {
+	for _, name := range names {
+		var id engine.SpaceID
+		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) {
+			continue
+		}
+		s := st.space(id)
+		err := s.load()
+		if errors.Is(err, engine.ErrDamaged) {
+			log.Error("a replica's part of the store is damaged; the log or other nodes will supply it again", "group", id, "error", err)
+			err = s.Replace(nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeUnnamed removes what a crash left of drafts, and of segments that were about to be deleted.
+func (st *Store) removeUnnamed(names []string) error {
+	named := map[string]bool{}
+	for _, s := range st.allSpaces() {
+		named[s.manifestPath()] = true
+		for number := range s.current.Load().segments {
+			named[s.segmentPath(number)] = true
+		}
+	}
+	for _, name := range names {
+		if path := st.fs.PathJoin(st.dir, name); !named[path] {
+			if err := st.fs.RemoveAll(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Space implements engine.Engine, as do the methods below.
+func (st *Store) Space(id engine.SpaceID) engine.Space { return st.space(id) }
+
+func (st *Store) space(id engine.SpaceID) *space {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.spaces[id] == nil {
+		s := &space{store: st, id: id, deleted: map[uint64]vfs.File{}}
+		s.current.Store(emptyVersion(s))
+		st.spaces[id] = s
+	}
+	return st.spaces[id]
+}
+
+// allSpaces returns them in order, so that a simulated run can be replayed.
+func (st *Store) allSpaces() (spaces []*space) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(st.spaces)) {
+		spaces = append(spaces, st.spaces[id])
+	}
+	return spaces
+}
+
+func (st *Store) Spaces() (ids []engine.SpaceID, _ error) {
+	for _, s := range st.allSpaces() {
+		if !s.current.Load().empty() {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids, nil
+}
+
+func (st *Store) noteDamage(d engine.Damage) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if !slices.ContainsFunc(st.damage, func(known engine.Damage) bool { return known.File == d.File }) {
+		st.damage = append(st.damage, d)
+	}
+}
+
+func (st *Store) TakeDamage() (damage []engine.Damage) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	damage, st.damage = st.damage, nil
+	return damage
+}
+
+func (st *Store) Close() (err error) {
+	for _, s := range st.allSpaces() {
+		s.older = nil
+		s.closeDeleted()
+		err = errors.Join(err, s.current.Load().closeFiles())
+	}
+	return err
+}
