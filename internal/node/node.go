@@ -27,6 +27,7 @@ import (
 	"tidewell.dev/homeport/internal/system/direct"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/pace"
+	"tidewell.dev/homeport/internal/system/pagecache"
 	"tidewell.dev/homeport/internal/system/quiet"
 	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/internal/system/threads"
@@ -114,7 +115,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	if c.Store == "bolt" {
 		store, cache = (store+cache)*3/2, 0 // its mappings are its cache, and are no part of the heap
 	}
-	files := pace.New(direct.New(vfs.Default), n.debt)
+	files := pace.New(direct.New(pagecache.New(vfs.Default)), n.debt)
 	return core.Start(p, core.Config{
 		FS: files, NewJob: files.NewJob, Dir: c.Data, Watermark: watermark, OpenEngine: engines[c.Store],
 		MemoryBytes: int64(store), CacheBytes: int64(cache), PassedBytes: int(memory.Callers(c.Memory)),

@@ -23,7 +23,7 @@ var rows = [][]string{
 	{"node/api"},
 	{"node/api/rest"},
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
-	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/btree", "core"},
+	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "system/btree", "core"},
 	{"core/router"},
 	{"core/failover", "core/mirror", "core/witness"},
 	{"core/shard"},
@@ -34,6 +34,7 @@ var rows = [][]string{
 	{"core/quota"},
 	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/engine", "proto"},
+	{"core/replica/durable"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a

@@ -140,6 +140,11 @@ func (n *node) settle(debt int) {
 	for stats := n.engine.Stats(); stats.Busy && stats.Debt >= debt; stats = n.engine.Stats() {
 		time.Sleep(10 * time.Millisecond)
 	}
+	for more := n.engine.Stats().CompactionDue; more; {
+		var err error
+		more, err = n.engine.(engine.Compactor).Compact()
+		n.must(err)
+	}
 }
 
 func (n *node) reads(name string, most int, read func(*shard) error) {

@@ -6,11 +6,8 @@ import (
 	"slices"
 )
 
-// A step of a sweep ends when it has written or looked through so much. The space's checkpoints wait meanwhile.
-const (
-	stepWrittenBytes = 6 << 20
-	stepIndexBytes   = 32 << 20
-)
+// indexPerStep is how many times its tuning.stepBytes a step may look through, since looking is cheaper than moving.
+const indexPerStep = 5
 
 // sweep empties some segments, by going through the index once and rewriting each page that points into them.
 // So segments need not hold keys, and the values that are moved come out in the order of their keys.
@@ -66,10 +63,10 @@ func (s *space) compact(room room) error {
 	if err := s.conclude(st.draft); err != nil {
 		return err
 	}
-	switch left := sw.remaining(st.draft.next); {
+	switch left := sw.remaining(st.next); {
 	case len(left) == 0:
 	case ended:
-		return st.draft.next.damaged(left[0], errors.New("it is counted as live, but nothing points into it"))
+		return st.next.damaged(left[0], errors.New("it is counted as live, but nothing points into it"))
 	default:
 		s.sweep = sw
 	}
@@ -96,10 +93,10 @@ type step struct {
 
 // run reports whether it reached the last page.
 func (st *step) run() (ended bool) {
-	pages := st.from.pages
+	pages, most := st.from.pages, st.space.store.tuning.stepBytes
 	i := st.from.pageOf(st.sweep.next)
 	st.next.pages = append(st.next.pages, pages[:i]...)
-	for ; i < len(pages) && st.written < stepWrittenBytes && st.looked < stepIndexBytes && st.err == nil; i++ {
+	for ; i < len(pages) && st.written < most && st.looked < indexPerStep*most && st.err == nil; i++ {
 		st.clear(pages[i])
 		st.rest()
 	}

@@ -12,9 +12,8 @@ import (
 // When to compact, and what. The more garbage is tolerated, the emptier the victims are and the less is copied.
 
 const (
-	// Each segment is an open file. A space may have spareSegments, and one more for each bytesPerSegment that are live.
-	spareSegments   = 16
-	bytesPerSegment = 1 << 20
+	// spareSegments is how many a space may have however little is live. Each is an open file.
+	spareSegments = 16
 	// fileBytes is how much garbage it is worth to be rid of a file, in choosing victims.
 	fileBytes = 64 << 10
 )
@@ -40,7 +39,10 @@ func (v *version) toleratedGarbage(r room) int64 {
 	return int64(float64(v.live)*r.tolerance) + v.space.store.tuning.spareBytes
 }
 
-func (v *version) toleratedSegments() int { return spareSegments + int(v.live/bytesPerSegment) }
+func (v *version) toleratedSegments() int { return spareSegments + int(v.live/v.smallSegmentBytes()) }
+
+// smallSegmentBytes must be well under what a step writes, or a sweep would leave as many small segments as it took.
+func (v *version) smallSegmentBytes() int64 { return int64(v.space.store.tuning.stepBytes/6 + 1) }
 
 // need is one or more if the version has more garbage or more segments than are tolerated.
 func (v *version) need(r room) float64 {
@@ -63,7 +65,7 @@ func (v *version) victims(r room) map[uint64]bool {
 	for _, number := range numbers {
 		s := v.segments[number]
 		wasteful := garbage > v.toleratedGarbage(r)/2 && float64(s.size-s.live) > float64(s.live)*r.tolerance/2
-		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < bytesPerSegment
+		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < v.smallSegmentBytes()
 		if (wasteful || crowded) && s.live <= budget {
 			victims[number] = true
 			garbage, budget = garbage-(s.size-s.live), budget-s.live

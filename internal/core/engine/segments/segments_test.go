@@ -1,9 +1,284 @@
 package segments
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
 )
 
 func TestConformance(t *testing.T) { enginetest.Run(t, Open) }
+
+func BenchmarkShapes(b *testing.B) { enginetest.Benchmark(b, Open) }
+
+// subject is one space and a map of what it should hold.
+type subject struct {
+	*testing.T
+	*rand.Rand
+	store *Store
+	space *space
+	model map[string][]byte
+}
+
+var spaceID = engine.SpaceOf([]byte("ke"))
+
+func newSubject(t *testing.T, seed uint64, fs vfs.FS) *subject {
+	s := &subject{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), model: map[string][]byte{}}
+	e, err := enginetest.Open(t, Open, fs, "data")
+	s.must(err)
+	s.store = e.(*Store)
+	s.space = s.store.space(spaceID)
+	t.Cleanup(func() { s.must(e.Close()) })
+	return s
+}
+
+// reopened returns what a start would find on a disk, which should be what this subject holds.
+func (s *subject) reopened(fs vfs.FS) *subject {
+	other := newSubject(s.T, 0, fs)
+	other.model = s.model
+	return other
+}
+
+func (s *subject) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func record(n int) string { return fmt.Sprintf("kesr%05d%s", n, strings.Repeat("-", n%7*n%3*40)) }
+
+func (s *subject) value(size int) []byte { return bytes.Repeat([]byte{byte(s.Uint32())}, size) }
+
+func (s *subject) save(edit enginetest.Edit) {
+	s.Helper()
+	s.must(s.space.Save(edit.Changes()))
+	for _, r := range edit.Dropped {
+		maps.DeleteFunc(s.model, func(key string, _ []byte) bool { return r.Contains([]byte(key)) })
+	}
+	for key, value := range edit.Pairs {
+		if s.model[key] = value; value == nil {
+			delete(s.model, key)
+		}
+	}
+}
+
+// churn changes so many of the first records, and now and then drops a range of them.
+func (s *subject) churn(changes, records int) {
+	edit := enginetest.Edit{Pairs: map[string][]byte{}}
+	for range changes {
+		key := record(s.IntN(records))
+		if edit.Pairs[key] = s.value([]int{0, mostInlineBytes, mostInlineBytes + 1, 300, 300}[s.IntN(5)]); s.IntN(6) == 0 {
+			edit.Pairs[key] = nil
+		}
+	}
+	if from := s.IntN(records); s.IntN(12) == 0 {
+		edit.Dropped = []engine.Range{{Start: []byte(record(from)), End: []byte(record(from + 1 + s.IntN(records/8)))}}
+	}
+	s.save(edit)
+}
+
+func (s *subject) compact() (steps int) {
+	for more := s.store.Stats().CompactionDue; more; steps++ {
+		var err error
+		more, err = s.store.Compact()
+		if s.must(err); steps > 1000 {
+			s.Fatal("compaction does not end")
+		}
+	}
+	return steps
+}
+
+// holds reads all the keys in both directions and one by one.
+func (s *subject) holds(from engine.Reader, model map[string][]byte) {
+	s.Helper()
+	it, err := from.Iterate(spaceID.Span())
+	s.must(err)
+	defer it.Close()
+	var forward, backward []string
+	for found := it.First(); found; found = it.Next() {
+		scanned, err := it.Value()
+		got, getErr := from.Get(it.Key(), nil)
+		if s.must(errors.Join(err, getErr)); got == nil || !bytes.Equal(got, scanned) || !bytes.Equal(got, model[string(it.Key())]) {
+			s.Fatalf("%q has the wrong value", it.Key())
+		}
+		forward = append(forward, string(it.Key()))
+	}
+	for found := it.Last(); found; found = it.Prev() {
+		backward = append(backward, string(it.Key()))
+	}
+	slices.Reverse(backward)
+	if s.must(it.Error()); !slices.Equal(forward, slices.Sorted(maps.Keys(model))) || !slices.Equal(forward, backward) {
+		s.Fatalf("there are %d keys forward and %d backward, and not the %d expected", len(forward), len(backward), len(model))
+	}
+}
+
+// audit counts each segment's live bytes afresh, and checks that the folder has nothing else.
+func (s *subject) audit() {
+	s.Helper()
+	s.holds(s.space, s.model)
+	v, live := s.space.current.Load(), map[uint64]int64{}
+	for _, p := range v.pages {
+		var blocks [2]block
+		for i, h := range []*handle{p.base, p.delta} {
+			if h != nil {
+				live[h.at.segment] += int64(h.at.stored())
+				blocks[i], _ = v.fetch(h)
+			}
+		}
+		var keys overlay
+		for keys.seek(blocks[0], blocks[1], nil); keys.skipDeleted(); keys.next() {
+			if p := keys.at.payload; p.located() {
+				live[p.location().segment] += int64(p.location().stored())
+			}
+		}
+	}
+	if !maps.EqualFunc(live, v.segments, func(counted int64, s segment) bool { return counted == s.live }) {
+		s.Fatalf("the live bytes are %v, but the manifest says %v", live, v.segments)
+	}
+	if names, _ := s.store.fs.List(s.store.dir); len(names) != len(live)+min(len(live), 1) {
+		s.Fatalf("%d segments are live, but the files are %v", len(live), names)
+	}
+}
+
+// Checkpoints come between the steps of sweeps, and views outlive the segments that they read.
+func TestChurnAndCompactionKeepEveryKeyAndCountEveryByte(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSubject(t, seed, vfs.NewMem())
+		interrupted := 0
+		for range 8 {
+			view, then := s.space.View(), maps.Clone(s.model)
+			for range 15 {
+				s.churn([]int{3, 60, 900}[s.IntN(3)], 4000)
+				_, err := s.store.Compact()
+				if s.must(err); s.space.sweep != nil {
+					interrupted++
+				}
+			}
+			s.holds(view, then)
+			view.Close()
+			s.audit()
+		}
+		s.compact()
+		if v := s.space.current.Load(); interrupted == 0 || len(v.pages) < 20 || v.need(s.store.room()) >= 1 || len(s.space.deleted) > 0 {
+			t.Fatalf("%d sweeps were interrupted; %d pages; %d of %d bytes live; %d deleted files open", interrupted, len(v.pages), v.live, v.size, len(s.space.deleted))
+		}
+	}
+}
+
+func TestAPowerLossDuringACompactionLosesNothing(t *testing.T) {
+	var images []*vfs.MemFS
+	var watching bool
+	disk, luck := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	s := newSubject(t, 1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if watching && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
+		}
+		return nil
+	})))
+	for range 8 {
+		s.churn(400, 800)
+	}
+	watching = true
+	if s.compact() < 2 {
+		t.Fatal("there was nothing to compact")
+	}
+	for _, image := range images {
+		s.reopened(image).audit()
+	}
+}
+
+// Each write in turn finds the disk full. The space must go on as it was, in this process and in the next.
+func TestACompactionThatFailsLosesNothing(t *testing.T) {
+	for failing, failed := 1, true; failed; failing++ {
+		disk, countdown := vfs.NewMem(), -1
+		s := newSubject(t, 1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+				if countdown--; countdown == 0 {
+					return syscall.ENOSPC
+				}
+			}
+			return nil
+		})))
+		for range 8 {
+			s.churn(200, 400)
+		}
+		countdown = failing
+		_, err := s.store.Compact()
+		if failed, countdown = err != nil, -1; errors.Is(err, engine.ErrDamaged) || failing == 1 && !failed {
+			t.Fatalf("with write %d refused: %v", failing, err)
+		}
+		s.holds(s.space, s.model)
+		s.reopened(disk).audit()
+	}
+}
+
+func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
+	disk := vfs.NewMem()
+	s := newSubject(t, 1, disk)
+	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
+	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+	data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
+	s.must(err)
+	data[50] ^= 1
+	if _, err := s.store.Compact(); !errors.Is(err, engine.ErrDamaged) || len(s.store.TakeDamage()) != 1 {
+		t.Fatalf("the compaction ended with %v", err)
+	}
+}
+
+func TestALogIsNeverCopied(t *testing.T) {
+	s := newSubject(t, 1, vfs.NewMem())
+	const runs, runBytes, kept = 40, 1000, 10
+	entry := func(n int) string { return fmt.Sprintf("kesl%08d", n) }
+	for save := range 100 {
+		edit := enginetest.Edit{Pairs: map[string][]byte{record(save): s.value(300)}}
+		for n := range runs {
+			edit.Pairs[entry(save*runs+n)] = s.value(runBytes)
+		}
+		if save > kept {
+			edit.Dropped = []engine.Range{{Start: []byte(entry(0)), End: []byte(entry((save - kept) * runs))}}
+		}
+		s.save(edit)
+	}
+	s.audit()
+	if v := s.space.current.Load(); v.size > (kept+1)*runs*runBytes*3/2 {
+		t.Fatalf("without a compaction, %d bytes are on disk for %d that are live", v.size, v.live)
+	}
+}
+
+func TestAnIndexLargerThanMemoryStaysWithinItsShare(t *testing.T) {
+	const share = 8 << 10
+	s := newSubject(t, 1, vfs.NewMem())
+	s.store.cache.room = share
+	for range 10 {
+		s.churn(1000, 4000)
+		s.audit()
+	}
+	held := 0
+	for _, p := range s.space.current.Load().pages {
+		held += len(p.base.resident()) + len(p.delta.resident())
+	}
+	if held == 0 || held > share {
+		t.Fatalf("%d bytes of the index are in memory", held)
+	}
+}
+
+func TestAMissingSegmentCostsOnlyItsOwnSpace(t *testing.T) {
+	disk := vfs.NewMem()
+	s := newSubject(t, 1, disk)
+	s.churn(100, 100)
+	other := s.store.space(7)
+	s.must(other.Save(enginetest.Edit{Pairs: map[string][]byte{"\x00\x07a": {1}}}.Changes()))
+	s.must(disk.Remove(other.segmentPath(1)))
+	s.reopened(disk).audit()
+}

@@ -37,6 +37,8 @@ type tuning struct {
 	pageBytes, pageRuns int
 	// largeBytes of values are worth a segment of their own.
 	largeBytes int
+	// stepBytes ends a step of a sweep, which the space's checkpoints have to wait for.
+	stepBytes int
 	// spareBytes of garbage in a space are never worth a compaction.
 	spareBytes int64
 }
@@ -45,7 +47,7 @@ func tuningFor(c engine.Config) tuning {
 	pageBytes := int(min(max(c.MemoryBytes/1024, 256), 18<<10))
 	return tuning{
 		pageBytes: pageBytes, pageRuns: max(pageBytes/1536, 3),
-		largeBytes: int(min(c.UnsavedBytes/8, 256<<10)), spareBytes: c.UnsavedBytes / 8,
+		largeBytes: int(min(c.UnsavedBytes/8, 256<<10)), stepBytes: int(min(c.UnsavedBytes, 6<<20)), spareBytes: c.UnsavedBytes / 8,
 	}
 }
 
