@@ -12,6 +12,9 @@ const (
 	// A burst has all arrived within burstTime. The Go client spreads its retries over a second and a half.
 	burstTime    = 2 * time.Second
 	samplePeriod = 500 * time.Millisecond
+	// An overload is over when nothing has waited for calmTime. Shedding empties a queue for a moment too, and
+	// if that counted, a flood would be taken for a new burst every two seconds.
+	calmTime = 500 * time.Millisecond
 )
 
 // Backlog tells a burst from an overload, by whether the work that waits is shrinking.
@@ -20,24 +23,27 @@ const (
 // together: that is a long queue, but it shrinks from then on, and each is worth its wait. At three times
 // what a node can do the queue only grows, and waiting just makes every answer late. The zero value is ready.
 type Backlog struct {
-	standing       bool
-	since, sampled machine.Instant
-	length         int // when it was sampled
-	overloaded     bool
+	standing              bool
+	since, sampled, stood machine.Instant
+	length                int // when it was sampled
+	overloaded            bool
 }
 
 // Observe takes the amount that waits now, in any unit.
 func (b *Backlog) Observe(length int, now machine.Instant) {
+	if b.overloaded && now.Sub(b.stood) >= calmTime || !b.overloaded && length == 0 {
+		*b = Backlog{}
+	}
 	switch {
 	case length == 0:
-		*b = Backlog{}
+		return
 	case !b.standing:
 		*b = Backlog{standing: true, since: now, sampled: now, length: length}
 	case now.Sub(b.sampled) >= samplePeriod:
-		// Shedding shrinks the queue too, so an overload is over only when the queue has emptied.
 		b.overloaded = b.overloaded || now.Sub(b.since) >= burstTime && length >= b.length
 		b.sampled, b.length = now, length
 	}
+	b.stood = now
 }
 
 // Overloaded reports whether work should be shed rather than kept waiting.

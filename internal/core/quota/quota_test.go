@@ -113,6 +113,9 @@ func TestABacklogIsAnOverloadOnlyIfItKeepsGrowing(t *testing.T) {
 		if b.Overloaded() != c.overloaded {
 			t.Errorf("%s: overloaded is %v", name, b.Overloaded())
 		}
+		if b.Observe(0, machine.Instant(6100*time.Millisecond)); b.Overloaded() != c.overloaded {
+			t.Errorf("%s: a moment's calm changed the verdict", name)
+		}
 		if b.Observe(0, machine.Instant(time.Minute)); b.Overloaded() {
 			t.Errorf("%s: an empty queue is overloaded", name)
 		}

@@ -30,7 +30,7 @@ type lane struct {
 	mu      sync.Mutex
 	ready   sync.Cond
 	queue   quota.Queue[task]
-	flows   map[quota.Payer]*flow // of those who have something in the queue
+	flows   map[quota.Payer]*flow // of those who have something in the queue, or were last seen overloaded
 	waiting int                   // reads in the queue
 	idle    int                   // how many more may be at work
 	stopped bool
@@ -90,7 +90,7 @@ func (l *lane) count(payer quota.Payer, reads int) {
 		l.flows[payer] = f
 	}
 	f.waiting, l.waiting = f.waiting+reads, l.waiting+reads
-	if f.waiting == 0 {
+	if f.waiting == 0 && !f.backlog.Overloaded() {
 		delete(l.flows, payer)
 	}
 }
