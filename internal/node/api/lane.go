@@ -1,6 +1,7 @@
 package api
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -102,11 +103,22 @@ func (l *lane) work() {
 		switch {
 		case l.idle > 0 && !l.queue.Empty():
 			l.takeTurn()
+			l.yield()
 		case l.stopped:
 			return
 		default:
 			l.ready.Wait()
 		}
+	}
+}
+
+// yield lets the goroutines that receive requests run between a busy worker's turns. Go would give each worker as
+// much time as them, and then an overload would wait in the sockets, where it can be neither seen nor shed.
+func (l *lane) yield() {
+	if !l.queue.Empty() {
+		l.mu.Unlock()
+		runtime.Gosched()
+		l.mu.Lock()
 	}
 }
 
