@@ -46,6 +46,8 @@ Medians hardly move. The p99 is still up to eighteen times the quiet one, and we
   whoever came just before it is the oldest. Only an explicit second of grace mended it, at the price in the table's last row.
 - *That the test measured memory.* It passed at 424 MiB with empty caches. With full ones a quiet node had 542 MiB, and 743 under large commits, most of the rise in C's allocator.
   One arena and a fixed threshold for mapping gave 664 in one run. Two arenas, smaller caches on small budgets and a greater weight for large writes gave 586. The test now fills the caches first.
+- *That a tenant can pay afterwards for what its commits read.* Mostly it can, but the first window of them comes before any is paid for. On a busy machine a leader once lost its followers
+  under that attack, and with them an operator's request. A tenant's commits under way may now be able to read 48 MiB at most. That allows an importer two large commits at once; its cost was not measured.
 - *That any document would do.* A megabyte of `x` compresses to nothing, and the failing commits then hurt nobody.
 - *That an overload ends when the queue is empty.* Shedding empties it too. We saw that in the code, after a run in which little was shed, and now ask for half a second of calm.
 

@@ -55,7 +55,8 @@ type write struct {
 	sent    time.Duration
 }
 
-func (w write) Shed() { w.traffic.shed++ }
+func (write) MayRead() int { return 0 }
+func (w write) Shed()      { w.traffic.shed++ }
 func (w write) Admit(p Pass) {
 	w.node.work(w.cost, func() {
 		w.traffic.waits = append(w.traffic.waits, w.node.world.Now()-w.sent)
@@ -153,6 +154,8 @@ func TestTheBurstAfterATakeoverIsNotShed(t *testing.T) {
 // costlyWrite has the cost of a small write, and then reads the most that one may.
 type costlyWrite struct{ write }
 
+func (costlyWrite) MayRead() int { return 24 << 20 }
+
 func (w costlyWrite) Admit(p Pass) {
 	const read = 24 << 20
 	w.node.work(capacity/100, func() {
@@ -160,6 +163,17 @@ func (w costlyWrite) Admit(p Pass) {
 		p.Settle(read)
 		p.End(false)
 	})
+}
+
+func TestFewCostlyWritesGoBeforeAnyIsPaidFor(t *testing.T) {
+	n := newNode()
+	n.free = time.Hour
+	for range 100 {
+		n.Write("hog", "hog", 1, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: &traffic{}}})
+	}
+	if n.world.Run(time.Second); n.writes.waiting != 98 {
+		t.Errorf("%d of 100 were proposed", 100-n.writes.waiting)
+	}
 }
 
 func TestATenantPaysAfterwardsForWhatItsWritesRead(t *testing.T) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -17,6 +18,9 @@ const (
 	// send a whole window of them each time that it ended.
 	probationTime      = 30 * time.Second
 	probationAllowance = 24
+	// The first costly writes come before any has been paid for. A window of them once held a leader's loop for
+	// so long that it lost its followers. So no tenant's writes under way may be able to read more than this.
+	mostMayRead = 2 * limits.OverwrittenBytes
 )
 
 // probation is the state of a tenant that has lately made a costly write.
@@ -50,11 +54,14 @@ func (w *writes) reviewProbation(name string, after time.Duration) {
 
 // held reports whether a tenant's next write must wait for its costly ones. The end of a write, or the next
 // sweep, looks at it again.
-func (w *writes) held(t *tenant, next Cost) bool {
+func (w *writes) held(t *tenant, next waiter) bool {
+	if t.mayRead > 0 && t.mayRead+next.MayRead() > mostMayRead {
+		return true
+	}
 	state := w.probations[t.name]
 	if state == nil {
 		return false
 	}
 	flying := t.allowed + t.excess
-	return w.control.m.Now() < state.restsUntil || flying > 0 && flying+next > probationAllowance
+	return w.control.m.Now() < state.restsUntil || flying > 0 && flying+next.cost > probationAllowance
 }

@@ -31,14 +31,17 @@ type Writer interface {
 	Admit(Pass)
 	// Shed refuses it.
 	Shed()
+	// MayRead returns the most bytes of records that applying it can read.
+	MayRead() int
 }
 
 // Pass is an admitted write's place in a window.
 type Pass struct {
-	writes *writes
-	tenant *tenant
-	cost   Cost
-	excess bool
+	writes  *writes
+	tenant  *tenant
+	cost    Cost
+	mayRead int
+	excess  bool
 	// asked is set if the write is one by which comfort is judged.
 	asked machine.Instant
 }
@@ -67,6 +70,7 @@ type tenant struct {
 	name             string
 	waiting          []waiter
 	allowed, excess  Cost // under way
+	mayRead          int  // by the writes under way
 	inLine, inExcess bool
 }
 
@@ -88,7 +92,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 	}
 	now := c.m.Now()
 	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
-	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, cost) {
+	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
 		return
 	}
@@ -102,6 +106,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 // End gives the place back. Only the latency of commits is watched.
 func (p Pass) End(committed bool) {
 	w, t, c := p.writes, p.tenant, p.writes.control
+	t.mayRead -= p.mayRead
 	if p.excess {
 		t.excess -= p.cost
 		w.excess.End(p.cost)
@@ -117,7 +122,7 @@ func (p Pass) End(committed bool) {
 }
 
 // ready reports whether a tenant has a write that may go when its turn comes.
-func (w *writes) ready(t *tenant) bool { return len(t.waiting) > 0 && !w.held(t, t.waiting[0].cost) }
+func (w *writes) ready(t *tenant) bool { return len(t.waiting) > 0 && !w.held(t, t.waiting[0]) }
 
 func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
 
@@ -173,7 +178,8 @@ func (w *writes) serve() {
 }
 
 func (w *writes) admit(t *tenant, next waiter) {
-	pass := Pass{writes: w, tenant: t, cost: next.cost}
+	pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead()}
+	t.mayRead += pass.mayRead
 	// A tenant that floods or imports must not be protected from itself.
 	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
 		pass.asked = next.asked
@@ -187,9 +193,9 @@ func (w *writes) serveExcess(t *tenant) {
 	t.inExcess = false
 	if w.ready(t) && !t.fits() {
 		next := w.take(t)
-		t.excess += next.cost
+		t.excess, t.mayRead = t.excess+next.cost, t.mayRead+next.MayRead()
 		w.excess.beginAt(w.excessPace(next.cost), next.cost)
-		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, excess: true})
+		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true})
 	}
 	w.place(t)
 	w.serve()

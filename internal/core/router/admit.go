@@ -9,9 +9,10 @@ import (
 // candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
 // whether it came from a client, another node or the other region.
 type candidate struct {
-	router *Router
-	job    *job
-	shard  *shard.Shard
+	router  *Router
+	job     *job
+	shard   *shard.Shard
+	mayRead int
 }
 
 // admit proposes a write in its tenant's turn, or sheds it.
@@ -27,7 +28,7 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 		tenant = "creations by " + j.Actor
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s})
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, shard.MayRead(request.GetCommit())})
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile.
@@ -45,6 +46,8 @@ func (c *candidate) Admit(pass admission.Pass) {
 		pass.End(result.Response.GetCommit() != nil)
 	})
 }
+
+func (c *candidate) MayRead() int { return c.mayRead }
 
 func (c *candidate) Shed() {
 	c.router.refuse(c.job, pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less"))

@@ -81,6 +81,16 @@ func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before,
 	return records, nil
 }
 
+// MayRead returns the most bytes that overwritten can read for a commit.
+func MayRead(commit *pb.CommitRequest) (bytes int) {
+	for _, op := range commit.GetOps() {
+		if op.IfMatch != "" || op.IfAbsent || len(commit.Ops) > mostUnread {
+			bytes += limits.RecordBytes
+		}
+	}
+	return min(bytes, limits.OverwrittenBytes)
+}
+
 func (c *change) unsavedRecord(key []byte) before {
 	if stored, unsaved := c.batch.Unsaved(key); unsaved {
 		return before{stored: stored}
