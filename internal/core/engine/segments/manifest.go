@@ -29,22 +29,30 @@ func (s *space) segmentPath(number uint64) string {
 	return s.store.fs.PathJoin(s.store.dir, fmt.Sprintf(segmentName, s.id, number))
 }
 
-// writeManifest makes a version the one that the next start will find.
-func (s *space) writeManifest(v *version) error {
-	files, dir := s.store.fs, s.store.dir
+// stageManifest does all that takes room, and changes nothing that the next start would find.
+func (s *space) stageManifest(v *version) error {
 	if v.empty() {
-		if err := files.Remove(s.manifestPath()); !errors.Is(err, fs.ErrNotExist) && err != nil {
-			return err
-		}
-		return durable.SyncFolder(files, dir)
+		return nil
 	}
 	// A power loss could otherwise keep the manifest's new name and lose the new segments' names.
-	if err := durable.SyncFolder(files, dir); err != nil {
+	if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {
 		return err
 	}
 	manifest := v.encode()
 	s.store.written.Add(uint64(len(manifest)))
-	return durable.WriteFile(files, s.manifestPath(), manifest)
+	return durable.Stage(s.store.fs, s.manifestPath(), manifest)
+}
+
+// switchManifest makes a version that has been staged the one that the next start will find.
+func (s *space) switchManifest(v *version) error {
+	files := s.store.fs
+	if !v.empty() {
+		return durable.Switch(files, s.manifestPath())
+	}
+	if err := files.Remove(s.manifestPath()); !errors.Is(err, fs.ErrNotExist) && err != nil {
+		return err
+	}
+	return durable.SyncFolder(files, s.store.dir)
 }
 
 func (v *version) encode() []byte {

@@ -86,10 +86,15 @@ func (s *space) conclude(d *draft) error {
 
 // commit makes a finished draft the current version, first on disk and then for readers.
 func (s *space) commit(d *draft) error {
+	// A compaction that finds the disk full is tried again every second. If each left its segments behind, they
+	// would take all the room that an operator frees.
+	if err := s.stageManifest(d.next); err != nil {
+		return errors.Join(err, d.discard())
+	}
 	// Even if this fails, the disk may have the new manifest. So only the next start can tell whether the new
 	// segments are needed, and the draft must not remove them.
 	d.created = nil
-	if err := s.writeManifest(d.next); err != nil {
+	if err := s.switchManifest(d.next); err != nil {
 		return err
 	}
 	old := s.current.Swap(d.next)

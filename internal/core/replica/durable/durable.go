@@ -44,16 +44,27 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 
 // WriteFile replaces a file in one step: after a crash it holds what it did before, or all of data.
 func WriteFile(fs vfs.FS, path string, data []byte) error {
-	draft := path + ".new"
-	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err := Stage(fs, path, data); err != nil {
+		return err
+	}
+	return Switch(fs, path)
+}
+
+const stagedSuffix = ".new"
+
+// Stage is the first half of WriteFile. It leaves the file as it was, whether it fails or not.
+func Stage(fs vfs.FS, path string, data []byte) error {
+	file, err := fs.Create(path+stagedSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(draft, path); err != nil {
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Switch is the second half. After a failure the file may hold either contents.
+func Switch(fs vfs.FS, path string) error {
+	if err := fs.Rename(path+stagedSuffix, path); err != nil {
 		return err
 	}
 	return SyncFolder(fs, fs.PathDir(path))

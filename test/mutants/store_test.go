@@ -1,0 +1,79 @@
+package mutants
+
+var storeFaults = catcher{"internal/core/engine/segments", "TestFaults"}
+
+// storeMutants are in the files that hold the replicas' keys, which P1 and P6 rest on.
+var storeMutants = []mutant{
+	{
+		"store: name a segment before its bytes are synced",
+		[]edit{{"engine/segments/stream.go", "err = s.file.SyncData()", "err = nil"}},
+		storeFaults,
+	},
+	{
+		"store: switch manifests before the new segments' names are synced",
+		[]edit{{"engine/segments/manifest.go", "if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {", "if err := error(nil); err != nil {"}},
+		storeFaults,
+	},
+	{
+		"store: switch to a manifest whose bytes are not synced",
+		[]edit{{"replica/durable/durable.go", "errors.Join(err, file.Sync(), file.Close())", "errors.Join(err, file.Close())"}},
+		storeFaults,
+	},
+	{
+		"store: delete segments before the switch of manifests is synced",
+		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, fs.PathDir(path))", "return nil"}},
+		storeFaults,
+	},
+	{
+		"store: build on a manifest that a dead process never synced",
+		[]edit{{"engine/segments/store.go", "if err := durable.SyncFolder(c.FS, c.Dir); err != nil {", "if _ = durable.SyncFolder; false {\n\t\tvar err error"}},
+		storeFaults,
+	},
+	{
+		"store: erase a space without a sync",
+		[]edit{{"engine/segments/manifest.go", "return durable.SyncFolder(files, s.store.dir)", "return nil"}},
+		storeFaults,
+	},
+	{
+		"store: remove a draft's segments though the disk may have its manifest",
+		[]edit{{"engine/segments/space.go", "d.created = nil\n\tif err := s.switchManifest(d.next); err != nil {\n\t\treturn err", "if err := s.switchManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())"}},
+		storeFaults,
+	},
+	{
+		"store: leave a compaction's segments on a full disk",
+		[]edit{{"engine/segments/space.go", "stageManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())", "stageManifest(d.next); err != nil {\n\t\treturn err"}},
+		storeFaults,
+	},
+	{
+		"store: ignore a short write to a segment",
+		[]edit{{"engine/segments/stream.go", "_, err := s.file.Write(s.buffer)", "_, _ = s.file.Write(s.buffer)\n\tvar err error"}},
+		storeFaults,
+	},
+	{
+		"store: take a segment that cannot be opened for a lost one",
+		[]edit{{"engine/segments/manifest.go", "s.openSegment(number); errors.Is(err, fs.ErrNotExist)", "s.openSegment(number); err != nil"}},
+		storeFaults,
+	},
+	{
+		"store: answer from a segment without its checksum",
+		[]edit{{"engine/segments/segment.go", "!= binary.LittleEndian.Uint32(stored[at.size:]) {", "!= binary.LittleEndian.Uint32(stored[at.size:]) && false {"}},
+		storeFaults,
+	},
+	{
+		"store: believe a manifest without its checksum",
+		[]edit{{"engine/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:]) {", "!= binary.LittleEndian.Uint32(b[end:]) && false {"}},
+		storeFaults,
+	},
+	{
+		"store: compact a damaged value away",
+		[]edit{{"engine/segments/compact.go", "st.victims.read(st.from, at)\n\tst.check(err)", "st.victims.read(st.from, at)\n\t_ = err"}},
+		storeFaults,
+	},
+	{
+		"store: close a deleted segment under a view",
+		[]edit{{"engine/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
+		storeFaults,
+	},
+}
+
+func init() { mutants = append(mutants, storeMutants...) }
