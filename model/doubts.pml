@@ -13,6 +13,7 @@
 mtype:rule = {
 	doubt,         // a region that restarts while the other has no lease counts a doubt
 	reserve,       // it is confirmed only once the other region has reserved that doubt
+	recorded,      // a takeover includes a doubt only if the other region has recorded it; agreement.pml has the steps
 	no_lease,      // a region that has missed a doubt gets no lease
 	raise_first,   // a shard writes only once it has raised its tenants for every doubt
 	margin,        // a raise passes all that a takeover can do to an epoch
@@ -102,6 +103,10 @@ active proctype world() {
 	// West takes over, with three terms left out if it had been down itself. East is down, and never hears of it.
 	:: atomic {
 		leased[WEST] && !leased[EAST] && !tookOver && restarts <= 1 ->
+		if
+		:: west.doubts = Max(west.doubts, (Needs(recorded, east.reserved >= west.reserved) -> west.reserved : 0))
+		:: skip
+		fi;
 		west.epoch = Raised(west.epoch, west.raised); west.ruling = true; tookOver = true;
 		if
 		:: west.epoch = Next(west.epoch + 3, WEST)
@@ -123,6 +128,7 @@ active proctype world() {
 		proposed = Max(west.reserved, east.reserved) + 1; west.reserved = proposed;
 		printf("West proposes doubt %d\n", proposed)
 	}
+	:: d_step { waiting && restarts == 1 && west.disks == 0 -> waiting = false; leased[WEST] = true; printf("West is vouched for\n") }
 	:: d_step { east.reserved < west.reserved -> east.reserved = west.reserved; printf("East reserves it\n") }
 	:: d_step {
 		waiting && (proposed == 0 -> leased[EAST] || !Keeps(doubt) : Needs(reserve, east.reserved >= proposed)) ->

@@ -254,14 +254,29 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
 	},
 	{
-		"use a doubt that the other region has not reserved",
-		[]edit{{"lease/amend.go", " && k.farReserved >= k.proposedDoubts", ""}},
+		"use a doubt that the other region has not agreed",
+		[]edit{{"lease/amend.go", " && k.farReservation.GetAgreed() >= k.proposedDoubts", ""}},
 		catcher{"internal/core", "TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover"},
 	},
 	{
 		"take over below a doubt that the other region may be using",
-		[]edit{{"lease/amend.go", "Doubts:     k.highestDoubts(),", "Doubts:     c.GetReign().GetDoubts(),"}},
+		[]edit{{"lease/amend.go", "Doubts:     k.takeoverDoubts(now),", "Doubts:     c.GetReign().GetDoubts(),"}},
 		catcher{"internal/core", "TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved"},
+	},
+	{
+		"take over with a doubt that the other region may not have recorded",
+		[]edit{{"lease/doubt.go", "GetReservation().GetShared()", "GetReservation().GetProposed()"}},
+		catcher{"internal/core", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
+	},
+	{
+		"leave a shared doubt out of the later rival's takeover",
+		[]edit{{"lease/doubt.go", "GetReservation().GetShared()", "GetReservation().GetAgreed()"}},
+		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
+	},
+	{
+		"put a doubt that is only shared in the earlier rival's takeover",
+		[]edit{{"lease/doubt.go", "GetReservation().GetAgreed()", "GetReservation().GetShared()"}},
+		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"trust a vouch to rule out a forgotten takeover",

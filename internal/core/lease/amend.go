@@ -33,7 +33,7 @@ type amendment struct {
 	vouch bool
 	// word says that it rests on an operator's word, which makes the region present.
 	word bool
-	// proposes says that it reserves a doubt for this region's restart.
+	// proposes says that it proposes a doubt for this region's restart.
 	proposes bool
 }
 
@@ -48,9 +48,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		// the other region, which would take over while this one went on granting its own lease.
 		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region) && !k.witnessUp(now)
 		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, word: true}
-	case k.farReserved > c.GetReservedDoubts():
-		c.ReservedDoubts = k.farReserved
-		return &amendment{charter: c, what: "reserved a doubt for the other region"}
+	case c.GetReservation().Lacks(k.farReservation):
+		c.Reservation = c.GetReservation().Hearing(k.farReservation)
+		return &amendment{charter: c, what: "took a step towards agreeing a doubt"}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
@@ -61,11 +61,11 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.Attempt++
 		return &amendment{charter: c, what: "reinstated the other region"}
 	case k.hasVote() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
-		k.decide(c)
+		k.decide(now, c)
 		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
 		return &amendment{charter: c, what: "took over, with the witness's vote"}
 	case k.overridden(now):
-		k.decide(c)
+		k.decide(now, c)
 		k.supposeDeposed(now, c)
 		c.Alone = true
 		return &amendment{charter: c, what: "took over, on an operator's word", word: true}
@@ -80,9 +80,9 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 	case now.Sub(k.awake) < listen:
 		return nil // the witness or a node may know of a reign that both directories have missed
 	case k.needsDoubt() && k.proposedDoubts == 0:
-		c.ReservedDoubts = k.highestDoubts() + 1
+		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextDoubts()})
 		return &amendment{charter: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
-	case k.farHeard != 0 && k.farReserved >= k.proposedDoubts:
+	case k.farHeard != 0 && k.farReservation.GetAgreed() >= k.proposedDoubts:
 		k.confirm(c)
 		c.Reign = c.GetReign().WithDoubts(k.proposedDoubts)
 		return &amendment{charter: c, what: "confirmed by the other region"}
@@ -126,7 +126,7 @@ func (k *keeper) overridden(now machine.Instant) bool {
 
 // decide begins this region's reign. Shards take over only for a term above their own, and theirs
 // may be above that of a directory that came back from old disks.
-func (k *keeper) decide(c *leasepb.Charter) {
+func (k *keeper) decide(now machine.Instant, c *leasepb.Charter) {
 	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
 		k.region.Name(), k.region.Other().Name(), k.farLength.Silence())
 	if k.order != nil {
@@ -137,7 +137,7 @@ func (k *keeper) decide(c *leasepb.Charter) {
 		Ruler:      k.region,
 		Reason:     reason,
 		RulerFloor: k.share.floor,
-		Doubts:     k.highestDoubts(),
+		Doubts:     k.takeoverDoubts(now),
 	}
 }
 
@@ -199,7 +199,7 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 		k.vouch, k.vouched = false, now
 	}
 	if a.proposes {
-		k.proposedDoubts = a.charter.GetReservedDoubts()
+		k.proposedDoubts = a.charter.GetReservation().GetProposed()
 	}
 	if a.word {
 		k.share.extendPresence(proposed, presenceLasts)

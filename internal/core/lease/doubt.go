@@ -1,5 +1,10 @@
 package lease
 
+import (
+	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
 // A takeover can be forgotten:
 //
 //  1. East dies. West takes over on an operator's word, and writes East's tenants under epoch 2.
@@ -17,8 +22,12 @@ package lease
 //  2. West takes over, and writes under raised epochs.
 //  3. East comes back and takes over in turn, below those. Or West loses its disks, and counts the same doubt again.
 //
-// So the restarted region first proposes the next count, and goes on waiting until the other region's charter
-// has reserved it too. A takeover includes every reserved doubt, since the other region may be using it.
+// So the restarted region proposes the next count, and goes on waiting until the other region has agreed it. That
+// takes four steps, each recorded in a charter before it is told: West has proposed; East knows that this is
+// shared; West knows that East knows, and so it is agreed; East has it as agreed too. A cut or a vouch may come after
+// any step, and leave one region a step ahead. Each use of a count therefore waits one step longer than the use that
+// must not fall below it: the next proposal, an absent region's takeover, any other takeover, and a confirmed
+// region's writes. model/agreement.pml fails without any one of these steps.
 
 // doubting is what a keeper has learned about doubts during its leadership.
 type doubting struct {
@@ -27,9 +36,9 @@ type doubting struct {
 	// farConfirmed says that the other region was not waiting when it last asked. A vouch stands until
 	// then, so that the other region is told of it before it decides whether to propose a doubt.
 	farConfirmed bool
-	// farReserved is the highest count that the other region's charter has reserved.
-	farReserved uint64
-	// proposedDoubts is the count that this keeper has reserved for its region's restart, or 0.
+	// farReservation is the furthest that the other region's charter has been seen to come.
+	farReservation *leasepb.Reservation
+	// proposedDoubts is the count that this keeper has proposed for its region's restart, or 0.
 	proposedDoubts uint64
 }
 
@@ -38,7 +47,28 @@ func (k *keeper) needsDoubt() bool {
 	return k.farUnsure && k.lossyRestarts != k.charter.GetLossyRestarts()
 }
 
-// highestDoubts returns the highest count under which either region may write.
-func (k *keeper) highestDoubts() uint64 {
-	return max(k.charter.GetReservedDoubts(), k.charter.GetReign().GetDoubts(), k.share.reign.GetDoubts())
+// nextDoubts returns a count above any that a forgotten takeover may have included.
+func (k *keeper) nextDoubts() uint64 {
+	return max(k.charter.GetReservation().GetProposed(), k.knownDoubts()) + 1
+}
+
+// takeoverDoubts returns the count under which a takeover writes. It includes every count that is agreed, since
+// the other region may be using it. It never includes one that is only proposed:
+//
+//  1. West proposes doubt 1, which East never hears of. West is vouched for, takes over, and writes under 1.
+//  2. West loses its disks, and proposes doubt 1 again. East writes below that takeover.
+//
+// A count that is shared but not agreed is included only if the region is absent. Then it may be the later of two
+// rivals, and the earlier may have had the count as agreed. If it is present it can only be the earlier, and the
+// later may have the count only as proposed.
+func (k *keeper) takeoverDoubts(now machine.Instant) uint64 {
+	if !k.share.present(now) {
+		return max(k.charter.GetReservation().GetShared(), k.knownDoubts())
+	}
+	return max(k.charter.GetReservation().GetAgreed(), k.knownDoubts())
+}
+
+// knownDoubts returns the highest count in any reign that the region has heard of.
+func (k *keeper) knownDoubts() uint64 {
+	return max(k.charter.GetReign().GetDoubts(), k.share.reign.GetDoubts())
 }

@@ -157,15 +157,15 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	// writes that were stranded since.
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
 	k.farLength, k.farConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
-	k.farReserved = max(k.farReserved, ask.GetCharter().GetReservedDoubts())
+	k.farReservation = k.farReservation.Max(ask.GetCharter().GetReservation())
 	if granted {
 		// A short lease does not end a longer one that the other region's last leader was given.
 		k.outstanding = max(k.outstanding, now.Add(k.farLength.WaitOut()))
 	}
 	return &leasepb.RegionAnswer{
 		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(),
-		Unsure:         now >= k.share.expires && !k.founding || k.charter.GetVouched(),
-		ReservedDoubts: k.charter.GetReservedDoubts(),
+		Unsure:      now >= k.share.expires && !k.founding || k.charter.GetVouched(),
+		Reservation: k.charter.GetReservation(),
 	}
 }
 
@@ -177,7 +177,7 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 		return
 	}
 	k.farHeard, k.farUnsure = max(k.farHeard, asked), k.farUnsure || a.GetUnsure()
-	k.farReserved = max(k.farReserved, a.GetReservedDoubts())
+	k.farReservation = k.farReservation.Max(a.GetReservation())
 	if a.GetConcedes() {
 		k.share.extendPresence(asked, presenceLasts)
 	}

@@ -190,11 +190,10 @@ type Charter struct {
 	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
 	Lingering bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	// The directory's count of lossy restarts when it was last confirmed.
-	LossyRestarts uint64 `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
-	// The highest count of doubts that either region has proposed. It may not be in any reign yet.
-	ReservedDoubts uint64 `protobuf:"varint,10,opt,name=reserved_doubts,json=reservedDoubts,proto3" json:"reserved_doubts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LossyRestarts uint64       `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
+	Reservation   *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
@@ -290,9 +289,73 @@ func (x *Charter) GetLossyRestarts() uint64 {
 	return 0
 }
 
-func (x *Charter) GetReservedDoubts() uint64 {
+func (x *Charter) GetReservation() *Reservation {
 	if x != nil {
-		return x.ReservedDoubts
+		return x.Reservation
+	}
+	return nil
+}
+
+// Reservation is how far the regions have come in agreeing a count of doubts, which may not be in any reign yet.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest count that either region has proposed.
+	Proposed uint64 `protobuf:"varint,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// The highest that the other region's charter is known to have as proposed.
+	Shared uint64 `protobuf:"varint,2,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The highest that the other region's charter is known to have as shared.
+	Agreed        uint64 `protobuf:"varint,3,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reservation) GetProposed() uint64 {
+	if x != nil {
+		return x.Proposed
+	}
+	return 0
+}
+
+func (x *Reservation) GetShared() uint64 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *Reservation) GetAgreed() uint64 {
+	if x != nil {
+		return x.Agreed
 	}
 	return 0
 }
@@ -308,7 +371,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +383,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +396,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stamp) GetLife() uint64 {
@@ -370,7 +433,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +445,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +458,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -557,7 +620,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +632,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +645,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -672,14 +735,14 @@ type RegionAnswer struct {
 	// The answerer cannot rule out that the asker has taken over from it, since it has lost its lease, or has one on a vouch.
 	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// From the answerer's charter.
-	ReservedDoubts uint64 `protobuf:"varint,6,opt,name=reserved_doubts,json=reservedDoubts,proto3" json:"reserved_doubts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Reservation   *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +754,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +767,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -742,11 +805,11 @@ func (x *RegionAnswer) GetUnsure() bool {
 	return false
 }
 
-func (x *RegionAnswer) GetReservedDoubts() uint64 {
+func (x *RegionAnswer) GetReservation() *Reservation {
 	if x != nil {
-		return x.ReservedDoubts
+		return x.Reservation
 	}
-	return 0
+	return nil
 }
 
 type WitnessAnswer struct {
@@ -776,7 +839,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +851,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +864,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -898,7 +961,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +973,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +986,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -957,7 +1020,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1032,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1045,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -1035,7 +1098,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1110,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1123,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Bulletin) GetRipe() bool {
@@ -1120,7 +1183,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xc0\x02\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xd6\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1130,9 +1193,13 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
 	"\tlingering\x18\b \x01(\bR\tlingering\x12%\n" +
-	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\x12'\n" +
-	"\x0freserved_doubts\x18\n" +
-	" \x01(\x04R\x0ereservedDoubts\"5\n" +
+	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\x12=\n" +
+	"\vreservation\x18\n" +
+	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"Y\n" +
+	"\vReservation\x12\x1a\n" +
+	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
+	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +
+	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\"5\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +
@@ -1162,14 +1229,14 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
-	"\b_backlog\"\xdf\x01\n" +
+	"\b_backlog\"\xf5\x01\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
-	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12'\n" +
-	"\x0freserved_doubts\x18\x06 \x01(\x04R\x0ereservedDoubts\"\xd6\x03\n" +
+	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xd6\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1223,52 +1290,55 @@ func file_internal_core_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_core_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_core_lease_leasepb_lease_proto_goTypes = []any{
 	(Accusation)(0),        // 0: homeport.lease.Accusation
 	(*Reign)(nil),          // 1: homeport.lease.Reign
 	(*Charter)(nil),        // 2: homeport.lease.Charter
-	(*Stamp)(nil),          // 3: homeport.lease.Stamp
-	(*Envelope)(nil),       // 4: homeport.lease.Envelope
-	(*Ask)(nil),            // 5: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 6: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 7: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 8: homeport.lease.ShareAsk
-	(*Share)(nil),          // 9: homeport.lease.Share
-	(*Bulletin)(nil),       // 10: homeport.lease.Bulletin
-	(homeportv1.Region)(0), // 11: homeport.v1.Region
+	(*Reservation)(nil),    // 3: homeport.lease.Reservation
+	(*Stamp)(nil),          // 4: homeport.lease.Stamp
+	(*Envelope)(nil),       // 5: homeport.lease.Envelope
+	(*Ask)(nil),            // 6: homeport.lease.Ask
+	(*RegionAnswer)(nil),   // 7: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),  // 8: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),       // 9: homeport.lease.ShareAsk
+	(*Share)(nil),          // 10: homeport.lease.Share
+	(*Bulletin)(nil),       // 11: homeport.lease.Bulletin
+	(homeportv1.Region)(0), // 12: homeport.v1.Region
 }
 var file_internal_core_lease_leasepb_lease_proto_depIdxs = []int32{
-	11, // 0: homeport.lease.Reign.ruler:type_name -> homeport.v1.Region
+	12, // 0: homeport.lease.Reign.ruler:type_name -> homeport.v1.Region
 	1,  // 1: homeport.lease.Charter.reign:type_name -> homeport.lease.Reign
-	5,  // 2: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	6,  // 3: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	7,  // 4: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	8,  // 5: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	9,  // 6: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	3,  // 7: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	3,  // 8: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	3,  // 9: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	3,  // 10: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 11: homeport.lease.Ask.charter:type_name -> homeport.lease.Charter
-	0,  // 12: homeport.lease.Ask.accusation:type_name -> homeport.lease.Accusation
-	3,  // 13: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 14: homeport.lease.Ask.seen:type_name -> homeport.lease.Stamp
-	3,  // 15: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 16: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
-	3,  // 17: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 18: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
-	3,  // 19: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	3,  // 20: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 21: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
-	3,  // 22: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 23: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
-	10, // 24: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 2: homeport.lease.Charter.reservation:type_name -> homeport.lease.Reservation
+	6,  // 3: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	7,  // 4: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	8,  // 5: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	9,  // 6: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	10, // 7: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	4,  // 8: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	4,  // 9: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	4,  // 10: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	4,  // 11: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 12: homeport.lease.Ask.charter:type_name -> homeport.lease.Charter
+	0,  // 13: homeport.lease.Ask.accusation:type_name -> homeport.lease.Accusation
+	4,  // 14: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	4,  // 15: homeport.lease.Ask.seen:type_name -> homeport.lease.Stamp
+	4,  // 16: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 17: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
+	3,  // 18: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	4,  // 19: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 20: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
+	4,  // 21: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 22: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 23: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
+	4,  // 24: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 25: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
+	11, // 26: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_lease_leasepb_lease_proto_init() }
@@ -1276,7 +1346,7 @@ func file_internal_core_lease_leasepb_lease_proto_init() {
 	if File_internal_core_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_lease_leasepb_lease_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_core_lease_leasepb_lease_proto_msgTypes[4].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -1286,15 +1356,15 @@ func file_internal_core_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_lease_leasepb_lease_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_core_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_core_lease_leasepb_lease_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_core_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

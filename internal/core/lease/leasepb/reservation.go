@@ -1,0 +1,20 @@
+package leasepb
+
+// Lacks reports whether the other region's reservation would advance this one.
+func (r *Reservation) Lacks(far *Reservation) bool {
+	return r.GetShared() < far.GetProposed() || r.GetAgreed() < far.GetShared()
+}
+
+// Hearing returns the reservation as it stands once its region knows of the other's.
+func (r *Reservation) Hearing(far *Reservation) *Reservation {
+	return r.Max(&Reservation{Proposed: far.GetProposed(), Shared: far.GetProposed(), Agreed: far.GetShared()})
+}
+
+// Max returns the higher of each count.
+func (r *Reservation) Max(other *Reservation) *Reservation {
+	return &Reservation{
+		Proposed: max(r.GetProposed(), other.GetProposed()),
+		Shared:   max(r.GetShared(), other.GetShared()),
+		Agreed:   max(r.GetAgreed(), other.GetAgreed()),
+	}
+}

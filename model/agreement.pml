@@ -1,0 +1,91 @@
+// How the regions agree a doubt, when any message may be the last and a vouch may end a region's wait at any step.
+// Either region may restart, and either may take over. West may lose its disks. Every word of an operator's is true.
+//
+// Promise: no region writes under fewer doubts than the other has, and the doubt that follows a forgotten takeover
+// is higher than any that it included. The exception is two rivals that had both been down, which nothing can order.
+//
+// doubts.pml turns doubts into epochs. The code is in internal/core/lease/doubt.go.
+
+#include "rules.h"
+
+#define RESTARTS 3
+
+mtype:rule = {
+	fresh,         // a proposal is above every earlier one of either region's
+	only_shared,   // a takeover leaves out a doubt that the other region may not have recorded
+	absent_shared, // an absent region's takeover includes every doubt that is shared
+	only_agreed,   // any other takeover leaves out a doubt that the other region may not know to be shared
+	all_agreed,    // but it includes every doubt that is agreed
+	both_agreed    // a region uses its proposal only once the other has agreed it
+}
+
+typedef Region {
+	byte proposed, shared, agreed; // the reservation in its charter
+	byte doubts;                   // the reign's
+	byte wants;                    // the proposal that it waits for, or 0
+	bool waiting, absent, ruling;
+	bool wasAbsent;                // when it took over
+	bool forgot                    // it has lost its disks since it was last confirmed
+}
+
+Region region[2];
+byte restarts;
+byte lost; // one more than the doubts of a takeover that West has forgotten, or 0
+
+#define me    region[_pid]
+#define other region[1 - _pid]
+#define Heard (me.proposed >= other.proposed && me.shared >= other.proposed && me.agreed >= other.shared)
+#define Tie   (other.ruling && other.wasAbsent)
+
+#define Shared (Keeps(only_shared) -> me.shared : me.proposed)
+#define Agreed (Keeps(only_agreed) -> me.agreed * Keeps(all_agreed) : me.shared)
+
+#define restart() restarts++; me.waiting = true; me.wants = 0
+
+active [2] proctype directory() {
+	do
+	:: d_step { restarts < RESTARTS && !me.ruling -> restart(); printf("%d restarts\n", _pid) }
+	:: d_step {
+		restarts < RESTARTS && _pid == WEST && !other.ruling ->
+		restart(); lost = Max(lost, me.ruling * (me.doubts + 1));
+		me.proposed = 0; me.shared = 0; me.agreed = 0; me.doubts = 0; me.ruling = false; me.wasAbsent = false; me.forgot = true;
+		printf("%d restarts with empty disks\n", _pid)
+	}
+	:: d_step { !me.absent -> me.absent = true; printf("%d is down for some seconds\n", _pid) }
+	:: d_step {
+		!Heard ->
+		me.proposed = Max(me.proposed, other.proposed); me.shared = Max(me.shared, other.proposed); me.agreed = Max(me.agreed, other.shared);
+		printf("%d hears from the other: proposed %d, shared %d, agreed %d\n", _pid, me.proposed, me.shared, me.agreed)
+	}
+	:: d_step {
+		me.waiting && me.wants == 0 && Heard ->
+		me.wants = (Keeps(fresh) -> me.proposed : me.agreed * !me.forgot) + 1; me.proposed = Max(me.proposed, me.wants);
+		printf("%d proposes doubt %d\n", _pid, me.wants)
+	}
+
+	// A region needs no doubt if the other still has its lease, which rules out a takeover.
+	:: d_step {
+		me.waiting && Heard && !other.ruling &&
+			(me.wants == 0 -> lost == 0 : (Keeps(both_agreed) -> other.agreed : other.shared) >= me.wants) ->
+		me.doubts = Max(Max(me.doubts, other.doubts), me.wants);
+		printf("%d is confirmed, with %d doubts\n", _pid, me.doubts);
+		assert(_pid != WEST || me.doubts >= lost);
+		lost = lost * (_pid != WEST);
+		me.waiting = false; me.wants = 0; me.absent = false; me.forgot = false
+	}
+	:: d_step {
+		me.waiting && !me.forgot && !other.ruling && lost == 0 ->
+		me.waiting = false; me.wants = 0; me.absent = false;
+		printf("%d is vouched for\n", _pid)
+	}
+
+	// The later of two rivals was down during the earlier's takeover, so it is absent.
+	:: d_step {
+		!me.waiting && !me.ruling && lost == 0 ->
+		me.doubts = Max(me.doubts, (me.absent && Keeps(absent_shared) -> Shared : Agreed));
+		printf("%d takes over, with %d doubts\n", _pid, me.doubts);
+		assert(me.doubts >= other.doubts || Tie);
+		me.ruling = true; me.wasAbsent = me.absent; other.absent = true
+	}
+	od
+}
