@@ -74,15 +74,24 @@ func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
 	})
 }
 
-// revivedThenLost reports whether a write's region had by that time taken over from its rival, which put the
-// write in force again, and later lost its disks.
+// tied reports whether a tie leaves the epochs of two writes in no order. It does so only between the two
+// rivals' histories: each region knows its own epochs, and so does whoever builds on them.
+func (t *tenant) tied(a, b *write, start, end time.Duration) bool {
+	return t.during(Tie, start, end) != nil && writerOf(a.epoch) != writerOf(b.epoch) && a.line != b.line
+}
+
+// revivedThenLost reports whether a write's region was at that time the last to have taken over from its rival,
+// which put the write in force again, and later lost its disks.
 func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
 	writer := writerOf(w.epoch)
-	revived := func(f *Fault) bool {
-		return f.Kind == Rivals && f.Target == writer.Other().Name() && w.sent <= f.Start && f.Start <= at
+	var last *Fault
+	for _, f := range t.faults {
+		if f.Kind == Rivals && w.sent <= f.Start && f.Start <= at && (last == nil || f.Start >= last.Start) {
+			last = f
+		}
 	}
 	lostLater := func(f *Fault) bool { return f.Kind == LostDisks && f.Target == writer.Name() && f.Start >= at }
-	return slices.ContainsFunc(t.faults, revived) && slices.ContainsFunc(t.faults, lostLater)
+	return last != nil && last.Target == writer.Other().Name() && slices.ContainsFunc(t.faults, lostLater)
 }
 
 // doubtful reports whether the writes before a branch may not be the ones that the trunk has,

@@ -75,6 +75,12 @@ func TestAllowed(t *testing.T) {
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 			s.fault(LostDisks, "east")
 		},
+		"a lower epoch than a tied rival's": func(s *story) {
+			s.fault(Tie, "east")
+			s.rivalWrites(4)
+			s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 5))
+			s.survives(put("d", "6"))
+		},
 		"a provisional stranded that a rival revives": func(s *story) {
 			s.get(pb.West, "a", "token-1.1", provisional())
 			s.fault(Rivals, "west")
@@ -190,6 +196,17 @@ var violations = []struct {
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		s.fault(Rivals, "west")
 		s.fault(LostDisks, "east")
+	}},
+	{ruleFence, "a rival that was taken over again repeats a write, and then loses its disks", func(s *story) {
+		s.fault(Rivals, "west")
+		s.fault(Rivals, "east")
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+		s.fault(LostDisks, "east")
+	}},
+	{ruleFence, "in a tie, a region goes back to an epoch that it had itself ended", func(s *story) {
+		s.fault(Tie, "east")
+		s.rivalWrites(3)
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},
 	{ruleFence, "a rival repeats a write after it has lost", func(s *story) {
 		s.rivalWrites(4)

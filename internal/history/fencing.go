@@ -15,10 +15,11 @@ func (t *tenant) checkFencing() {
 	began := t.firstAcknowledgedByEpoch()
 	epochs := slices.Sorted(maps.Keys(began))
 	fenced := func(w *write, ack *Call, sent time.Duration) {
-		i := slices.IndexFunc(epochs, func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent })
+		ended := func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent }
+		i := slices.IndexFunc(epochs, func(e uint64) bool { return ended(e) && !t.tied(w, began[e], sent, ack.End) })
 		switch {
-		case i < 0:
-		case t.during(FalseWord, sent, ack.End) != nil || t.during(Tie, sent, ack.End) != nil:
+		case !slices.ContainsFunc(epochs, ended):
+		case i < 0 || t.during(FalseWord, sent, ack.End) != nil:
 			t.Excused++
 		default:
 			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]].firstAck(), ack, w)

@@ -72,8 +72,8 @@ const (
 	// or put back disks with a takeover on them after their region had been re-seeded without it.
 	// What the losing takeover called stranded may then survive after all.
 	Rivals = "rivals"
-	// Tie, beside Rivals, says that each region had been down before it took over on a true word. The winner
-	// may then write under a lower epoch than the loser did. It excuses nothing else.
+	// Tie, beside Rivals, says that each region had been down before it took over on a true word. The later
+	// may then write under a lower epoch than the earlier did. It excuses nothing else.
 	Tie = "tie"
 )
 

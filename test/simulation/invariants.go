@@ -26,10 +26,8 @@ type fences struct {
 	latest map[pb.Region]uint64
 	// absentIn is the term of each region's latest takeover on a word, if it had itself been down before that.
 	absentIn map[pb.Region]uint64
-	// doubts is the count of doubts that each region had when that takeover was ripe.
-	doubts map[pb.Region]uint64
-	// ruled is every moment at which a takeover of each region's was first seen to be ripe, even one since lost.
-	ruled map[pb.Region][]time.Duration
+	// ruled is every takeover of each region's, in the order in which they were seen to be ripe, even those since lost.
+	ruled map[pb.Region][]ripening
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
 	firstHand []*history.Call
 }
@@ -37,6 +35,12 @@ type fences struct {
 type takeover struct {
 	from pb.Region
 	term uint64
+}
+
+// ripening is a takeover as it was when it was first seen to be ripe.
+type ripening struct {
+	at           time.Duration
+	term, doubts uint64
 }
 
 // watch checks, again and again, that no node holds a lease that the other region has waited out.
@@ -53,15 +57,15 @@ func (r *run) watch() {
 		}
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
-			r.ripe[t], r.ruled[p.region()] = r.world.Now(), append(r.ruled[p.region()], r.world.Now())
-			if t.term >= r.latest[p.region()] { // old disks may bring back an earlier takeover
-				r.latest[p.region()], r.doubts[p.region()] = t.term, v.Standing.Doubts
-			}
+			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
+			r.ruled[p.region()] = append(r.ruled[p.region()], ripening{r.world.Now(), t.term, v.Standing.Doubts})
 		}
-		// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
-		madeUpFor := r.regionLost == other && v.Standing.Doubts > r.doubts[other]
-		if v.HoldsLease && v.Standing.Term < r.latest[other] && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
-			r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), r.latest[other])
+		for _, t := range r.ruled[other] {
+			// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
+			madeUpFor := r.regionLost == other && v.Standing.Doubts > t.doubts
+			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), t.term)
+			}
 		}
 		ruling[p.region()] = ruling[p.region()] || v.HoldsLease && v.Standing.Ripe
 	}
@@ -99,11 +103,18 @@ func (r *run) checkFences() {
 	}
 }
 
-// byLaterRival reports whether the region that answered a call had itself taken over since the other did, and
-// so was the only writer. It can still lose to that earlier takeover, but only by a tie or with its disks.
+// byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
+// so was the only writer. It can still lose to an earlier takeover, but only by a tie or with its disks.
 func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
-	later := slices.ContainsFunc(r.ruled[call.Region], func(at time.Duration) bool { return since < at && at <= call.End+watchEvery })
-	tied := slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool { return f.Kind == history.Tie && f.Start <= call.End })
+	for _, t := range r.ruled[call.Region.Other()] {
+		if t.at < call.End {
+			since = max(since, t.at)
+		}
+	}
+	later := slices.ContainsFunc(r.ruled[call.Region], func(t ripening) bool { return since < t.at && t.at <= call.End+watchEvery })
+	tied := slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
+		return f.Kind == history.Tie && since <= f.Start && f.Start <= call.End
+	})
 	return later && (tied || r.truth.disksLost[call.Region] >= call.End)
 }
 

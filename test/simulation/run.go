@@ -110,7 +110,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		truth: newTruth(),
 		fences: fences{
 			ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
-			ruled: map[pb.Region][]time.Duration{}, absentIn: map[pb.Region]uint64{}, doubts: map[pb.Region]uint64{},
+			ruled: map[pb.Region][]ripening{}, absentIn: map[pb.Region]uint64{},
 		},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage
