@@ -30,7 +30,7 @@ West restarts, counts a doubt and takes over before East has heard of it. If Wes
 | Epochs from the wall clock | No promise may rest on one |
 | **Propose the doubt, and wait until the other region has reserved it** | Chosen. It costs a round trip and two commits, only in a restart that raises epochs anyway |
 
-A takeover includes every reserved doubt, since the other region may be using it. `model/doubts.pml` had allowed a takeover only before the first restart, which is why it had
+A takeover then included every reserved doubt, since the other region may be using it; [that was too much](#a-vouch-in-the-middle-of-the-agreement). `model/doubts.pml` had allowed a takeover only before the first restart, which is why it had
 not found this. It now allows one after, and fails without the wait.
 
 ## A raise that was made twice
@@ -46,11 +46,29 @@ Our first draft counted the millions from zero. A tenant restored from a backup 
 One guess was wrong. We took seed 1103 for a takeover that had missed so many terms that it passed the margin of 6. A story with that shape passed on the old code, since the other region
 makes up for the same terms. The seed had a doubt that East never heard of.
 
+## A vouch in the middle of the agreement
+
+We found this one by reasoning. No seed has, and the simulator calls every such vouch false. West proposes a doubt, the link is cut before East hears of it, and West is truly vouched for.
+Its takeover included that doubt. If the takeover was then lost, the next doubt was the same one. With a vouch added, `model/doubts.pml` broke in 14 steps, and in a story East wrote under
+epoch 1,000,001 after West had under 1,000,006.
+
+We had that story cut the link at each message of the agreement, and a second one follow it with two true rivals. That showed a hole which we had not known of, and which needs no lost disks:
+West wrote under 1,000,004, and East, the later rival, under 5. The simulator would not have excused that as a tie, since the vouch had made West present.
+
+| Option | Why not, or why |
+|---|---|
+| Leave room: propose two higher | Then the proposal in flight is two higher too. Whatever West proposes from East's state, it proposes again from the same state |
+| The other region allots the count first | The same gap, with the regions exchanged |
+| A takeover leaves out a proposal that is unanswered | It closes the first hole at no cost. But East may have recorded the proposal and taken over with it, and then West, the later rival, lands below |
+| Refuse a vouch during the agreement | The link may never come back, and that is when a vouch is needed |
+| **Agree in four steps, and let each use wait one step longer than the next** | Chosen. It costs one more round trip and two more commits, only in a restart that raises epochs anyway |
+
+No exchange of messages leaves both regions sure of the same count, so one can always be a step ahead. But they need not be equal. There are four uses of a count, and each must only not fall below
+the one after it in the other region: the next proposal, an absent region's takeover, a present region's takeover, and a confirmed region's writes. So each gets a step. The middle two can differ because
+the later of two true rivals is always absent. `model/agreement.pml` proves this for three restarts, and breaks if either kind of takeover is moved a step either way, or the wait is a step shorter.
+
 ## What is still open
 
-- **A `vouch` in the middle of the agreement.** The vouched region may hold a reservation that the other lacks. If its takeover includes that doubt and is then lost, the next doubt is the same one.
-  If it left the doubt out, it could land below a takeover by the other region, which may have reserved it after all. More rounds seem to close both. We found this by reasoning; no seed has, and the simulator
-  calls every such vouch false.
 - **A takeover on a false `confirm_down` that is then lost.** The other region never stopped, and has no cause for doubt. To raise at every unproved restart would cover it, but would refuse every client that names an epoch,
   in the healthy region too, at each power loss of the other.
 
