@@ -19,7 +19,7 @@ type Machine interface {
 	Self() Sender
 	// Now reads a clock that never goes back and runs through suspension. Safe from any goroutine.
 	Now() Instant
-	// Wall reads the calendar, for people. It must decide nothing. Safe from any goroutine.
+	// Wall reads the calendar, for people. No answer may depend on it. Safe from any goroutine.
 	Wall() time.Time
 	// Random returns 64 random bits. On a real machine they are good enough for a secret. On a real machine no outsider can predict them.
 	Random() uint64

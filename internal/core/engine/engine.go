@@ -10,6 +10,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,8 @@ type Config struct {
 	// UnsavedBytes is about how much all spaces together change before one of them is saved.
 	UnsavedBytes int64
 	Log          *slog.Logger
+	// Wall, if set, reads the calendar. It may be wrong, and only decides when old files are written anew.
+	Wall func() time.Time
 	// Fail ends the process, for a failure that no caller is waiting to hear of.
 	Fail func(error)
 	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.

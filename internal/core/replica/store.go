@@ -19,7 +19,7 @@ func openStore(m machine.Machine, f *folder, c Config) (*keyspace.Store, error) 
 	e, err := open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), ScratchDir: f.path(incomingFolder),
 		MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved, NewJob: c.NewJob,
-		Log: m.Log(), Fail: func(err error) { m.Fail(explain(err, c.Dir)) },
+		Wall: m.Wall, Log: m.Log(), Fail: func(err error) { m.Fail(explain(err, c.Dir)) },
 	})
 	if err != nil {
 		return nil, err

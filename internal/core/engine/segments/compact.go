@@ -22,21 +22,21 @@ type sweep struct {
 
 // Compact implements engine.Compactor. It sweeps one space at a time, so that only one has moved values twice on the disk.
 func (st *Store) Compact() (more bool, err error) {
-	room := st.room()
+	c := st.conditions()
 	var neediest *space
 	var greatest float64
 	for _, s := range st.allSpaces() {
 		if s.tidy() {
-			return true, s.compact(room)
+			return true, s.compact(c)
 		}
-		if need := s.current.Load().need(room); need >= 1 && need > greatest && len(s.current.Load().victims(room)) > 0 {
+		if need := s.current.Load().need(c); need >= 1 && need > greatest && len(s.current.Load().victims(c)) > 0 {
 			neediest, greatest = s, need
 		}
 	}
 	if neediest == nil {
 		return false, nil
 	}
-	return true, neediest.compact(room)
+	return true, neediest.compact(c)
 }
 
 // tidy closes the deleted files whose readers have left, and reports whether a sweep is under way.
@@ -48,12 +48,12 @@ func (s *space) tidy() (sweeping bool) {
 }
 
 // compact takes one step of the space's sweep, which it may begin.
-func (s *space) compact(room room) error {
+func (s *space) compact(c conditions) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	from, sw := s.current.Load(), s.sweep
 	if s.sweep = nil; sw == nil {
-		sw = &sweep{victims: from.victims(room)}
+		sw = &sweep{victims: from.victims(c)}
 	}
 	if len(sw.remaining(from)) == 0 {
 		return nil

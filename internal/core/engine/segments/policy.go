@@ -16,27 +16,37 @@ const (
 	spareSegments = 16
 	// fileBytes is how much garbage it is worth to be rid of a file, in choosing victims.
 	fileBytes = 64 << 10
+	// oldestSeconds is the age at which a segment is emptied however full it is. Dead bytes are never copied, so
+	// that bounds how long what was deleted stays on the disk. It also finds damage to what nobody reads, while the
+	// other replicas are still sound. Each sweep takes the segments of a few hours, so that sweeps are few.
+	oldestSeconds = 24 * 60 * 60
+	oldSeconds    = oldestSeconds * 3 / 4
 )
 
-// room is what the disk has to spare.
-type room struct {
+// conditions are what the disk has to spare, and the time.
+type conditions struct {
+	now       int64 // in seconds since 1970
 	freeBytes int64
 	// tolerance is how many dead bytes are tolerated for each live one.
 	tolerance float64
 }
 
-// room tolerates a third while half the disk is free, and less as it fills, as it does in a long cut.
-func (st *Store) room() room {
+// conditions tolerate a third while half the disk is free, and less as it fills, as it does in a long cut.
+func (st *Store) conditions() conditions {
 	const least, most = 1.0 / 16, 1.0 / 3
 	disk, err := st.fs.GetDiskUsage(st.dir)
 	if err != nil || disk.TotalBytes == 0 {
-		return room{math.MaxInt64, most}
+		return conditions{st.wall().Unix(), math.MaxInt64, most}
 	}
-	return room{int64(disk.AvailBytes), min(max(float64(disk.AvailBytes)/float64(disk.TotalBytes)*2*most, least), most)}
+	free := float64(disk.AvailBytes) / float64(disk.TotalBytes)
+	return conditions{st.wall().Unix(), int64(disk.AvailBytes), min(max(2*free*most, least), most)}
 }
 
-func (v *version) toleratedGarbage(r room) int64 {
-	return int64(float64(v.live)*r.tolerance) + v.space.store.tuning.spareBytes
+// age counts a segment from the future as old too, or one that a wrong calendar had dated would never be.
+func (c conditions) age(s segment) int64 { return max(c.now-s.made, s.made-c.now) }
+
+func (v *version) toleratedGarbage(c conditions) int64 {
+	return int64(float64(v.live)*c.tolerance) + v.space.store.tuning.spareBytes
 }
 
 func (v *version) toleratedSegments() int { return spareSegments + int(v.live/v.smallSegmentBytes()) }
@@ -44,15 +54,21 @@ func (v *version) toleratedSegments() int { return spareSegments + int(v.live/v.
 // smallSegmentBytes must be well under what a step writes, or a sweep would leave as many small segments as it took.
 func (v *version) smallSegmentBytes() int64 { return int64(v.space.store.tuning.stepBytes/6 + 1) }
 
-// need is one or more if the version has more garbage or more segments than are tolerated.
-func (v *version) need(r room) float64 {
-	return max(float64(v.size-v.live)/float64(v.toleratedGarbage(r)+1), float64(len(v.segments))/float64(v.toleratedSegments()))
+// need is one or more if the version has more garbage, more segments or older ones than are tolerated.
+func (v *version) need(c conditions) float64 {
+	need := max(float64(v.size-v.live)/float64(v.toleratedGarbage(c)+1), float64(len(v.segments))/float64(v.toleratedSegments()))
+	for _, s := range v.segments {
+		if c.age(s) >= oldestSeconds {
+			return max(need, 1)
+		}
+	}
+	return need
 }
 
 // victims chooses the segments that give most for what must be copied out of them, until the rest would be well
 // within what is tolerated. A sweep may rewrite the whole index, so it should not be small. But its victims may all
 // last until its end, so it must fit on the disk beside them.
-func (v *version) victims(r room) map[uint64]bool {
+func (v *version) victims(c conditions) map[uint64]bool {
 	gain := func(number uint64) float64 {
 		s := v.segments[number]
 		return float64(s.size-s.live+fileBytes) / float64(s.live)
@@ -61,12 +77,12 @@ func (v *version) victims(r room) map[uint64]bool {
 	slices.SortStableFunc(numbers, func(a, b uint64) int { return cmp.Compare(gain(b), gain(a)) })
 
 	victims, garbage := map[uint64]bool{}, v.size-v.live
-	budget := min(max(v.live/6, 2*segmentBytes), r.freeBytes/8)
+	budget := min(max(v.live/6, 2*segmentBytes), c.freeBytes/8)
 	for _, number := range numbers {
 		s := v.segments[number]
-		wasteful := garbage > v.toleratedGarbage(r)/2 && float64(s.size-s.live) > float64(s.live)*r.tolerance/2
+		wasteful := garbage > v.toleratedGarbage(c)/2 && float64(s.size-s.live) > float64(s.live)*c.tolerance/2
 		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < v.smallSegmentBytes()
-		if (wasteful || crowded) && s.live <= budget {
+		if (wasteful || crowded || c.age(s) >= oldSeconds) && s.live <= budget {
 			victims[number] = true
 			garbage, budget = garbage-(s.size-s.live), budget-s.live
 		}
@@ -76,13 +92,13 @@ func (v *version) victims(r room) map[uint64]bool {
 
 // Stats implements engine.Engine. The debt begins at a quarter more garbage than is tolerated, and strains at twice as much.
 func (st *Store) Stats() engine.Stats {
-	stats, r := engine.Stats{WrittenBytes: st.written.Load()}, st.room()
+	stats, c := engine.Stats{WrittenBytes: st.written.Load()}, st.conditions()
 	// A small store's garbage comes in lumps that are large beside it, and harms nobody.
 	garbage, tolerated := int64(0), 16*st.tuning.spareBytes+1
 	for _, s := range st.allSpaces() {
 		v := s.current.Load()
-		garbage, tolerated = garbage+v.size-v.live, tolerated+v.toleratedGarbage(r)
-		stats.CompactionDue = stats.CompactionDue || v.need(r) >= 1 || s.lingering.Load()
+		garbage, tolerated = garbage+v.size-v.live, tolerated+v.toleratedGarbage(c)
+		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.lingering.Load()
 	}
 	stats.Debt = int(min(max(4*garbage-5*tolerated, 0)*engine.StrainedDebt/(3*tolerated), 2*engine.StrainedDebt))
 	return stats

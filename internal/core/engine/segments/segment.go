@@ -22,6 +22,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type segment struct {
 	file       vfs.File
 	size, live int64
+	// made is in seconds since 1970.
+	made int64
 }
 
 // checksum also covers where the bytes belong, so that it fails if a disk returns some other place's.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -170,7 +171,7 @@ func TestChurnAndCompactionKeepEveryKeyAndCountEveryByte(t *testing.T) {
 			s.audit()
 		}
 		s.compact()
-		if v := s.space.current.Load(); interrupted == 0 || len(v.pages) < 20 || v.need(s.store.room()) >= 1 || len(s.space.deleted) > 0 {
+		if v := s.space.current.Load(); interrupted == 0 || len(v.pages) < 20 || v.need(s.store.conditions()) >= 1 || len(s.space.deleted) > 0 {
 			t.Fatalf("%d sweeps were interrupted; %d pages; %d of %d bytes live; %d deleted files open", interrupted, len(v.pages), v.live, v.size, len(s.space.deleted))
 		}
 	}
@@ -281,4 +282,30 @@ func TestAMissingSegmentCostsOnlyItsOwnSpace(t *testing.T) {
 	s.must(other.Save(enginetest.Edit{Pairs: map[string][]byte{"\x00\x07a": {1}}}.Changes()))
 	s.must(disk.Remove(other.segmentPath(1)))
 	s.reopened(disk).audit()
+}
+
+func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
+	disk, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
+	s := newSubject(t, 1, disk)
+	s.store.wall = func() time.Time { return now }
+	onDisk := func() bool {
+		names, err := disk.List(s.store.dir)
+		s.must(err)
+		return slices.ContainsFunc(names, func(name string) bool {
+			data, _ := disk.UnsafeGetFileDataBuffer(disk.PathJoin(s.store.dir, name))
+			return bytes.Contains(data, []byte("secret"))
+		})
+	}
+	s.churn(1000, 1000)
+	inline, located := record(500)+"secret", record(700)+"!"
+	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: []byte("secret"), located: bytes.Repeat([]byte("secret"), 20), "kez": s.value(9000)}})
+	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: nil, located: nil}})
+	if s.compact(); !onDisk() {
+		t.Fatal("so little garbage was compacted at once")
+	}
+	now = now.Add(24 * time.Hour)
+	if s.compact(); onDisk() {
+		t.Fatal("it is still on the disk")
+	}
+	s.audit()
 }

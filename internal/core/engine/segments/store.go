@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,7 @@ type Store struct {
 	dir    string
 	tuning tuning
 	newJob func() (rest func())
+	wall   func() time.Time
 
 	cache   cache
 	written atomic.Uint64
@@ -53,9 +55,12 @@ func tuningFor(c engine.Config) tuning {
 
 // Open is an engine.Opener. It reads the manifests, and nothing of the segments.
 func Open(c engine.Config) (engine.Engine, error) {
-	st := &Store{fs: c.FS, dir: c.Dir, tuning: tuningFor(c), newJob: c.NewJob, spaces: map[engine.SpaceID]*space{}}
+	st := &Store{fs: c.FS, dir: c.Dir, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*space{}}
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
+	}
+	if st.wall == nil {
+		st.wall = func() time.Time { return time.Time{} }
 	}
 	// The last process may have died just after it renamed a manifest. If that were not made durable before the
 	// segments that only the old one names are removed, a power loss could bring the old one back without them.
