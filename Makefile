@@ -56,11 +56,12 @@ lint:
 	GOOS=darwin go vet ./cmd/...
 
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$')
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$' -e '/core$$')
 
-# A few simulated runs, and every seed that ever failed. A run has one thread, so there is no race to detect.
+# The core's stories on simulated machines, a few random runs, and every seed that ever failed. Each has one
+# thread, so there is no race to detect.
 simulated:
-	go test ./test/simulation
+	go test -timeout 30m ./internal/core ./test/simulation
 
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 processes:
