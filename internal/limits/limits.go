@@ -83,6 +83,7 @@ const (
 	ClientConnections = 16384 // of HTTP and gRPC together, if the memory budget allows so many
 	TokenlessCalls    = 16    // of gRPC reflection
 	HeaderBytes       = 16 << 10
+	HeaderFields      = 128     // names in a gRPC call's metadata, or parameters in a query
 	StreamRequests    = 1 << 15 // on one stream, from their arrival until their answers are sent
 )
 

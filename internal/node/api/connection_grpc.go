@@ -8,6 +8,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 )
 
@@ -16,7 +17,22 @@ const (
 	grpcConnectionBytes = 2*socketBufferBytes + 64<<10 // with its goroutines and TLS
 	grpcCallBytes       = 32 << 10                     // its goroutines and headers
 	messageHeaderBytes  = 5
+	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a crumb: a frame of
+	// under crumbBytes. A message of 1 MiB in frames of one byte would take 64.
+	frameOverheadBytes = 64
+	crumbBytes         = 4 * frameOverheadBytes
 )
+
+// framePool has a size of buffer for every half kilobyte that a frame can have. gRPC's own pool would
+// keep a frame of 1,025 bytes in 4,096, so that a connection held four times what it is charged for.
+func framePool() mem.BufferPool {
+	const step, largestFrame = 512, 16 << 10
+	var sizes []int
+	for size := step; size <= largestFrame; size += step {
+		sizes = append(sizes, size)
+	}
+	return mem.NewTieredBufferPool(sizes...)
+}
 
 // grpcConnection counts the bytes of messages that gRPC has received and no handler has finished with.
 //
@@ -32,9 +48,13 @@ type grpcConnection struct {
 	headerRead int
 	toSkip     int
 	inData     bool
+	inCrumb    bool
 
 	mu     sync.Mutex
 	unread int
+	// crumbs is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
+	// when fewer bytes than that are unread.
+	crumbs int
 	calls  int
 }
 
@@ -60,47 +80,52 @@ func connectionOf(call context.Context) *grpcConnection {
 
 func (c *grpcConnection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if data := c.dataIn(p[:n]); data > 0 {
-		c.change(data, 0)
+	if data, crumbs := c.dataIn(p[:n]); data > 0 {
+		c.change(data, crumbs, 0)
 	}
 	return n, err
 }
 
-// dataIn returns how many of the connection's next bytes are the payload of DATA frames.
-func (c *grpcConnection) dataIn(next []byte) (data int) {
+// dataIn returns how many of the connection's next bytes are the payload of DATA frames, and how many crumbs end in them.
+func (c *grpcConnection) dataIn(next []byte) (data, crumbs int) {
 	for len(next) > 0 {
 		n := min(c.toSkip, len(next))
 		if c.toSkip -= n; c.inData {
 			data += n
+		}
+		if c.inCrumb && n > 0 && c.toSkip == 0 {
+			crumbs++
 		}
 		copied := copy(c.header[c.headerRead:], next[n:])
 		next, c.headerRead = next[n+copied:], (c.headerRead+copied)%len(c.header)
 		if copied > 0 && c.headerRead == 0 {
 			c.toSkip = int(c.header[0])<<16 | int(c.header[1])<<8 | int(c.header[2])
 			c.inData = http2.FrameType(c.header[3]) == http2.FrameData
+			c.inCrumb = c.inData && c.toSkip < crumbBytes
 		}
 	}
-	return data
+	return data, crumbs
 }
 
 // consumed notes that a handler has finished with a message of so many bytes.
-func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0) }
+func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0, 0) }
 
 // beginCall counts a call until the function that it returns is called.
 func (c *grpcConnection) beginCall() (end func()) {
-	c.change(0, 1)
-	return func() { c.change(0, -1) }
+	c.change(0, 0, 1)
+	return func() { c.change(0, 0, -1) }
 }
 
-func (c *grpcConnection) change(unread, calls int) {
+func (c *grpcConnection) change(unread, crumbs, calls int) {
 	c.mu.Lock()
-	before := c.unread
+	before := c.unread + c.crumbs*frameOverheadBytes
 	c.unread, c.calls = max(0, c.unread+unread), c.calls+calls
 	if calls < 0 && c.calls == 0 {
 		// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
 		c.unread = 0
 	}
-	more := c.unread - before + calls*grpcCallBytes
+	c.crumbs = min(c.crumbs+crumbs, c.unread)
+	more := c.unread + c.crumbs*frameOverheadBytes - before + calls*grpcCallBytes
 	c.mu.Unlock()
 	c.raw.hold(more)
 }

@@ -18,15 +18,17 @@ func TestDataIsCountedHoweverItsFramesArrive(t *testing.T) {
 	_ = framer.WriteSettings()
 	_ = framer.WriteData(1, false, make([]byte, 1000))
 	_ = framer.WriteData(1, false, nil)
+	_ = framer.WriteData(1, false, make([]byte, 7))
 	_ = framer.WritePing(false, [8]byte{})
 	_ = framer.WriteData(3, true, make([]byte, 70_000))
 	for size := 1; size < 100; size++ {
-		c, data := &grpcConnection{toSkip: len(http2.ClientPreface)}, 0
+		c, data, crumbs := &grpcConnection{toSkip: len(http2.ClientPreface)}, 0, 0
 		for piece := range slices.Chunk(wire.Bytes(), size) {
-			data += c.dataIn(piece)
+			more, moreCrumbs := c.dataIn(piece)
+			data, crumbs = data+more, crumbs+moreCrumbs
 		}
-		if data != 71_000 {
-			t.Errorf("in pieces of %d, %d bytes were counted", size, data)
+		if data != 71_007 || crumbs != 1 {
+			t.Errorf("in pieces of %d, %d bytes and %d crumbs were counted", size, data, crumbs)
 		}
 	}
 }

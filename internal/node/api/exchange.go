@@ -92,6 +92,9 @@ const keptFrameBytes = 16 << 10
 func (e *exchange) receive() {
 	var frame codec.Frame
 	var encoded [][]byte
+	if caller, refusal := e.server.caller(e.ctx); refusal == nil { // or a caller that is held back would just open another stream
+		e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), 0, e.server.now())
+	}
 	for e.awaitRoom() {
 		if err := e.stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
 			e.close()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
@@ -16,6 +17,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -31,6 +33,7 @@ const (
 func (s *Server) newGRPC() *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.screen), grpc.StreamInterceptor(countStream),
+		experimental.BufferPool(framePool()),
 		grpc.MaxRecvMsgSize(limits.BatchBytes), grpc.MaxHeaderListSize(limits.HeaderBytes),
 		grpc.MaxConcurrentStreams(streamsPerConnection), grpc.ConnectionTimeout(limits.HeaderTime),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -79,6 +82,9 @@ type tokenKey struct{}
 
 // screen turns a stranger away on seeing the headers, before a byte of the message is kept.
 func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if len(call.Header) > limits.HeaderFields { // Each takes a hundred bytes, of the grpcCallBytes that a call is charged.
+		return nil, statusOf(validate.TooLarge("a call's metadata may have %d names", limits.HeaderFields))
+	}
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
 		return s.tolerate(ctx)
 	}
