@@ -54,7 +54,7 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 
 // serve counts a request's headers as what they have turned out to be.
 func (c *httpConnection) serve(r *http.Request) {
-	size := len(r.RequestURI)
+	size := 3 * len(r.RequestURI) // as it came, unescaped, and as parameters
 	for name, values := range r.Header {
 		for _, value := range values {
 			size += parsedHeaderBytes + len(name) + len(value)

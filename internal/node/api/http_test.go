@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -144,5 +145,23 @@ func TestACallerWhoIsRevokedWhileAReadWaitsIsNotAnswered(t *testing.T) {
 	r := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/records/k", nil)
 	if w := serveHTTPFor(tenantToken, s, r); w.Code != http.StatusUnauthorized || backend.submitted.Load() != 1 {
 		t.Errorf("%d %s", w.Code, w.Body)
+	}
+}
+
+func TestWhatWouldSwellIsRefusedUndecoded(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	ops := `"ops":[` + strings.Repeat(`{"delete":"k"},`, limits.CommitOps-1) + `{"delete":"k"}]`
+	for _, c := range []struct {
+		method, path, body string
+		want               int
+	}{
+		{"POST", "/v1/moves", `{"tenants":[` + strings.Repeat(`"",`, 10_000) + "damaged", http.StatusForbidden},
+		{"POST", "/v1/tenants/rival/commits", "{" + ops + "damaged", http.StatusForbidden},
+		{"POST", "/v1/tenants/acme/commits", "{" + ops + "," + ops + "}", http.StatusBadRequest},
+		{"GET", "/v1/tenants/acme/records/k?" + strings.Repeat("a&", limits.HeaderFields), "", http.StatusRequestEntityTooLarge},
+	} {
+		if w := serveHTTPFor(tenantToken, s, httptest.NewRequest(c.method, c.path, strings.NewReader(c.body))); w.Code != c.want {
+			t.Errorf("%.40s gave %d %s", c.path, w.Code, w.Body)
+		}
 	}
 }

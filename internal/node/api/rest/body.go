@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,8 +20,25 @@ const (
 	firstRoom = 8 << 10
 )
 
+// screen refuses a request with a large body if its path alone shows that the caller may not make it. The body is then not decoded.
+func (in *input) screen(route *route) {
+	if length := in.http.ContentLength; 0 <= length && length < firstRoom {
+		return
+	}
+	// An input that is already refused reads no body.
+	head := route.request(&input{http: in.http, refusal: errNotRead})
+	if in.refuse(auth.Authorize(in.caller, head)); in.refusal != nil {
+		in.discard()
+	}
+}
+
+var errNotRead = validate.Invalid("the body was not read")
+
 // body reads the request's body, whatever its Content-Type: curl's default is that of a form.
 func (in *input) body(most int) []byte {
+	if in.refusal != nil {
+		return nil
+	}
 	r := in.http
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		in.refuse(validate.Invalid("send the body uncompressed"))
@@ -109,8 +127,13 @@ func (in *input) decode(most int, into any) {
 	}
 }
 
-// decodeArray decodes a JSON array, giving up at the first item too many.
-func decodeArray[T any](array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
+// decodeArray decodes a JSON array, giving up at the first item too many. It is given what its field already
+// holds, since an object that named the field a thousand times would have a thousand times the items decoded.
+func decodeArray[T any](earlier []T, array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
+	if earlier != nil {
+		return nil, errors.New("a list is given twice")
+	}
+	items = []T{}
 	decoder := json.NewDecoder(bytes.NewReader(array))
 	decoder.DisallowUnknownFields()
 	if start, _ := decoder.Token(); start != json.Delim('[') {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -27,20 +28,18 @@ type input struct {
 
 func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }
 
-// lookup returns a parameter, and whether it was given.
+// lookup returns a parameter, and whether it was given. One from the URL is copied, or a request that waits would
+// keep the whole of a long URL after its connection had closed, and be charged only for a short name.
 func (in *input) lookup(p *parameter) (string, bool) {
 	var values []string
 	switch p.In {
 	case "path":
-		return in.http.PathValue(p.Name), true
+		return strings.Clone(in.http.PathValue(p.Name)), true
 	case "header":
 		values = in.http.Header[p.Name]
 	case "query":
 		if in.query == nil && in.http.URL.RawQuery != "" {
-			var err error
-			if in.query, err = url.ParseQuery(in.http.URL.RawQuery); err != nil {
-				in.refuse(validate.Invalid("the query cannot be read: %v", err))
-			}
+			in.parseQuery()
 		}
 		values = in.query[p.Name]
 	}
@@ -50,7 +49,22 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	if len(values) > 1 {
 		in.refuse(validate.Invalid("give %s only once", p.Name))
 	}
+	if p.In == "query" {
+		return strings.Clone(values[0]), true
+	}
 	return values[0], true
+}
+
+func (in *input) parseQuery() {
+	// A parameter of four bytes takes a hundred once it is parsed, and is kept while the request waits.
+	if strings.Count(in.http.URL.RawQuery, "&") >= limits.HeaderFields {
+		in.refuse(validate.TooLarge("a query may have %d parameters", limits.HeaderFields))
+		return
+	}
+	var err error
+	if in.query, err = url.ParseQuery(in.http.URL.RawQuery); err != nil {
+		in.refuse(validate.Invalid("the query cannot be read: %v", err))
+	}
 }
 
 func (in *input) text(p *parameter) string {

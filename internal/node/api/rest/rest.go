@@ -153,6 +153,7 @@ func (s server) serve(route *route) http.HandlerFunc {
 			return
 		}
 		in := &input{node: s.node, http: r, caller: caller}
+		in.screen(route)
 		request := route.request(in)
 		in.release()
 		if in.refusal != nil {

@@ -144,7 +144,7 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (o *ops) UnmarshalJSON(array []byte) (err error) {
-	*o, err = decodeArray[op](array, limits.CommitOps, validate.TooManyOps)
+	*o, err = decodeArray(*o, array, limits.CommitOps, validate.TooManyOps)
 	return err
 }
 

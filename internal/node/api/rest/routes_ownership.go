@@ -71,7 +71,7 @@ func (tenantNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema
 }
 
 func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
-	*t, err = decodeArray[string](array, limits.MoveTenants, validate.TooManyTenants)
+	*t, err = decodeArray(*t, array, limits.MoveTenants, validate.TooManyTenants)
 	return err
 }
 
@@ -175,7 +175,7 @@ func (lossIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (l *lossIDs) UnmarshalJSON(array []byte) (err error) {
-	*l, err = decodeArray[string](array, limits.PageItems, validate.TooManyLosses)
+	*l, err = decodeArray(*l, array, limits.PageItems, validate.TooManyLosses)
 	return err
 }
 
