@@ -64,6 +64,7 @@ func TestAttacks(t *testing.T) {
 	})
 	t.Run("padded gets that wait", func(t *testing.T) { s.withstandWaiting(t, paddedGets) })
 	t.Run("gets that wait on streams that have ended", func(t *testing.T) { s.withstandWaiting(t, abandonedGets) })
+	t.Run("gets that wait with many parameters", func(t *testing.T) { s.withstandWaiting(t, manyParameters) })
 	t.Run("lists that wait", func(t *testing.T) {
 		s.withstandWaiting(t, func(a *assault, after string) {
 			a.flood(1, a.tokens[visitor], time.Minute, batch(limits.BatchRequests, list(visitor, after)))
@@ -119,6 +120,23 @@ func endlessHeaders(a *assault) {
 func messagesHalfSent(a *assault) {
 	wire := calls(64, a.tokens[hog], pb.Homeport_Commit_FullMethodName, limits.RequestBytes, make([]byte, 1<<20))
 	a.from(12, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+// manyParameters has queries that take thirty times their length once they are parsed.
+func manyParameters(a *assault, after string) {
+	path := []byte("/v1/tenants/visitor/records/small?wait=30s")
+	for i := 0; len(path) < limits.HeaderBytes-1000; i++ {
+		path = fmt.Appendf(path, "&%x", i)
+	}
+	request := fmt.Appendf(nil, "%sHomeport-After: %s\r\n\r\n", head("GET", string(path), a.tokens[visitor]), after)
+	a.from(1, func(target clusterfile.Node) {
+		// Connections that came all at once would be closed for their headers before those were parsed.
+		for range 800 {
+			a.attackers.Go(func() { a.hold(target.HTTP, request) })
+			time.Sleep(time.Millisecond)
+		}
+		<-a.ctx.Done()
+	})
 }
 
 func uploadsHalfSent(a *assault) {
