@@ -92,6 +92,9 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 		default:
 			o.Strings++
 		}
+		if known.message == nil {
+			continue
+		}
 		if refusal := o.count(known.message, f.bytes); refusal != nil {
 			return refusal
 		}
@@ -135,6 +138,17 @@ type field struct {
 
 // nextField takes a message's first field. It refuses a group, which proto3 never sends, and in which any number of fields could hide.
 func nextField(message []byte) (f field, rest []byte, ok bool) {
+	if len(message) >= 2 && message[0]|message[1] < 0x80 && message[0]>>3 != 0 { // Most have a byte of tag, and one of length or value.
+		number, value := protowire.Number(message[0]>>3), int(message[1])
+		switch rest = message[2:]; protowire.Type(message[0] & 7) {
+		case protowire.VarintType:
+			return field{number: number, integer: uint64(value)}, rest, true
+		case protowire.BytesType:
+			if value <= len(rest) {
+				return field{number: number, bytes: rest[:value]}, rest[value:], true
+			}
+		}
+	}
 	number, kind, n := protowire.ConsumeTag(message)
 	if n < 0 || kind == protowire.StartGroupType {
 		return field{}, nil, false
