@@ -2,12 +2,15 @@ package api
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -88,4 +91,50 @@ func TestStrangersFromOneAddressDoNotCrowdOutOneFromAnother(t *testing.T) {
 	if slowOperator.closed || !firstOfMany.closed {
 		t.Errorf("closed: the operator's %v, the flood's first %v", slowOperator.closed, firstOfMany.closed)
 	}
+}
+
+func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
+	const sent, unrelatedBytes = 500_000, 256 << 10
+	for _, frameBytes := range []int{4, crumbBytes, 1025, 4097} {
+		s, _ := start(t, &script{})
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		go s.ServeGRPCOn(listener)
+		caller := must(net.Dial("tcp", listener.Addr().String()))
+		defer caller.Close()
+		framer := beginCommit(caller)
+		await(func() bool { return s.connections.held.Load() == grpcConnectionBytes+grpcCallBytes })
+		before := liveBytes()
+		for piece := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, 2*sent), make([]byte, sent)...), frameBytes) {
+			must(0, framer.WriteData(1, false, piece))
+		}
+		must(0, framer.WritePing(false, [8]byte{}))
+		for must(framer.ReadFrame()).Header().Type != http2.FramePing {
+		}
+		if took, charged := liveBytes()-before, s.connections.held.Load(); took > charged*3/2+unrelatedBytes {
+			t.Errorf("in frames of %d it took %d bytes, and was charged for %d", frameBytes, took, charged)
+		}
+	}
+}
+
+// beginCommit sends the headers of a call on stream 1.
+func beginCommit(conn net.Conn) *http2.Framer {
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", pb.Homeport_Commit_FullMethodName},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + tenantToken}, {"host", "h"}} {
+		must(0, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	must(conn.Write([]byte(http2.ClientPreface)))
+	framer := http2.NewFramer(conn, conn)
+	must(0, framer.WriteSettings())
+	must(0, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+	return framer
+}
+
+func liveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
