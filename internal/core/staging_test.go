@@ -101,6 +101,11 @@ func TestEachShardOfAnOrphanedReseedIsWhollyOldOrWhollyNew(t *testing.T) {
 	takeovers := c.takeovers(east)
 	equal(c, "the number of shards with West's writes", renewed, finished)
 	equal(c, "the number of loss windows", len(takeovers[len(takeovers)-1].LossWindows), manyShards-finished)
+
+	// West comes back empty, and finds for itself the losses that East has already listed.
+	c.restartWith(west, nil)
+	c.converge()
+	equal(c, "the number of losses listed", len(c.losses(east)), manyShards)
 }
 
 // West's empty disks can re-seed nobody, so what East had is all that is left.

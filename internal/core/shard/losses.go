@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -46,9 +48,12 @@ func (c *change) noteRestartLoss(nonce uint64) {
 }
 
 // noteReseedLoss records the loss window of an entry that this region is about to append.
+//
+// Both regions can find the same loss: East as it gives up a re-seed from West, and West as it comes back empty.
+// So the id is made from the window, and the two records merge into one.
 func (c *change) noteReseedLoss(window *pb.LossWindow) {
 	EndWindow(window, cmp.Or(window.ToUnixMs, c.unixMs))
-	c.noteLoss(c.account.Incarnation^c.account.Term, reasonReseed, window.CloneVT())
+	c.noteLoss(xxh3.Hash(codec.Encode(window)), reasonReseed, window.CloneVT())
 }
 
 func (c *change) noteLoss(nonce uint64, cause string, window *pb.LossWindow) {
