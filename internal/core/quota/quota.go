@@ -35,8 +35,11 @@ func PayerOf(credential, tenant string) Payer {
 
 // PayerFor returns the payer of a request. Each kind of request that names no tenant is a payer of its
 // own, so that a credential's flood of one kind leaves room for its requests of the others.
+//
+// So are creations, since each names another tenant. They would otherwise never run up a debt, and a flood of
+// them would be carried to its leader and shed there for as long as it lasted, taking that node's loop.
 func PayerFor(credential string, request *pb.Request) Payer {
-	if tenant := request.Tenant(); tenant != "" || request.Body == nil {
+	if tenant := request.Tenant(); tenant != "" && request.GetCreateTenant() == nil || request.Body == nil {
 		return PayerOf(credential, tenant)
 	}
 	return PayerOf(credential, reflect.TypeOf(request.Body).String())
