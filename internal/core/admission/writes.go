@@ -219,8 +219,9 @@ func (w *writes) shedLate(t *tenant) {
 // late reports whether a write has waited for as long as it may. An overload shortens that only for the
 // credentials that have at least an even share of what waits, so that nobody is refused for another's flood.
 func (w *writes) late(next *waiter, now machine.Instant) bool {
-	return now >= next.expires ||
-		w.backlog.Overloaded() && now.Sub(next.asked) > shortPatience && w.waitingBy[next.credential]*len(w.waitingBy) >= w.waiting
+	// Just after a flood was shed, a neighbour's one write is all that waits.
+	floods := w.waiting > allowance && w.waitingBy[next.credential]*len(w.waitingBy) >= w.waiting
+	return now >= next.expires || floods && w.backlog.Overloaded() && now.Sub(next.asked) > shortPatience
 }
 
 // sweepSoon sees that late writes are shed even if no turn comes.
