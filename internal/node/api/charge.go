@@ -14,6 +14,9 @@ import (
 type accounts struct {
 	// reading is measured in the lanes. A payer that is overdrawn has its reads served apart.
 	reading quota.Time
+	// bulky is the part of reading that went on bulky answers. A payer that is overdrawn is expected to want more of
+	// them. One whose reads were only slow is not: on a node that is short of processors, anybody's may be.
+	bulky quota.Time
 	// wasted is for requests that were refused at the door. A payer that is overdrawn is kept waiting.
 	wasted quota.Time
 	// These are for what the core does on this node and others, which cannot be timed from here. A payer that is
@@ -76,6 +79,7 @@ func (a *accounts) settle(p *pass, response answer, now machine.Instant) {
 	switch refusal := response.GetError(); {
 	case response.size >= bulkyAnswer:
 		a.reading.Charge(p.held.Payer, time.Duration(response.size)*bulkyByteTime, now)
+		a.bulky.Charge(p.held.Payer, time.Duration(response.size)*bulkyByteTime, now)
 	case refusal.GetCode() == pb.Code_CODE_OVERLOADED && refusal != errNoTime && refusal != errNoMemory: // those are the lanes' own
 		a.delegated(p).Charge(p.held.Payer, shedTime+time.Duration(p.held.Bytes)*shedByteTime, now)
 	}

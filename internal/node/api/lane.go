@@ -193,7 +193,7 @@ func (l *lane) divert(b *batch, one []pass, now machine.Instant) bool {
 		b.refuse(one, errGone)
 	case l.heavier != nil && s.time.reading.Overdraft(payer, now) > 0:
 		l.heavier.add(payer, task{batch: b, passes: one}, false)
-	case l.heavier == nil && !s.memory.Fits(quota.Holding{Payer: payer, Bytes: b.copies * largestAnswer(request)}):
+	case l.heavier == nil && s.time.bulky.Overdraft(payer, now) > 0 && !s.memory.Fits(quota.Holding{Payer: payer, Bytes: b.copies * largestAnswer(request)}):
 		b.refuse(one, errNoMemory) // rather than make an answer that there may be no room for
 	default:
 		return false

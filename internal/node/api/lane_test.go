@@ -8,6 +8,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -115,5 +116,14 @@ func TestOneTenantsLargeReadsDoNotHoldUpItsBatch(t *testing.T) {
 	stream := exchangeOn(t, s, adminToken, get(1, "hog"), get(2, "hog"), get(3, "neighbour"))
 	for answers := 0; answers < 3; {
 		answers += len(must(stream.Recv()).Responses)
+	}
+}
+
+func TestASmallReadIsNotRefusedForWantOfRoomForALargeOne(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	s.memory.Charge(quota.Holding{Payer: quota.PayerOf("another", ""), Bytes: memoryBytes - limits.RecordBytes})
+	s.time.reading.Charge(quota.PayerOf("shop", "acme"), time.Minute, s.now())
+	if answer := must(exchangeOn(t, s, tenantToken, get(1, "acme")).Recv()).Responses[0]; answer.GetGet() == nil {
+		t.Errorf("got %v", answer)
 	}
 }
