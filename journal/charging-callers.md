@@ -43,7 +43,7 @@ Medians hardly move. The p99 is still up to eighteen times the quiet one, and we
 - *That bounding memory bounds work.* A request that the leader sheds frees its memory at once for the next. Questions for every shard still took the neighbour's p50 to 99 ms, and large
   commits to 109. So being shed has a price now, and so has a survey.
 - *That closing the oldest stranger spares the newcomer.* Twice we paced the listener instead, and twice the test lost a bystander's connection: a flood fills 64 MiB in milliseconds, and
-  whoever came just before it is the oldest. Only an explicit second of grace mended it, at the price in the table's last row.
+  whoever came just before it is the oldest. Only an explicit second of grace mended it, at the price in the table's last row. [It has since been shortened.](decoding-and-waiting.md#strangers)
 - *That the test measured memory.* It passed at 424 MiB with empty caches. With full ones a quiet node had 542 MiB, and 743 under large commits, most of the rise in C's allocator.
   One arena and a fixed threshold for mapping gave 664 in one run. Two arenas, smaller caches on small budgets and a greater weight for large writes gave 586. The test now fills the caches first.
 - *That a tenant can pay afterwards for what its commits read.* Mostly it can, but the first window of them comes before any is paid for. On a busy machine a leader once lost its followers

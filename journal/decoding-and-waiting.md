@@ -7,7 +7,7 @@
 
 | Attack | Before | After |
 |---|---|---|
-| Batches of moves that name 4 million empty tenants, under a tenant's token | 1,549 MiB; every bystander refused | 595 and 605 MiB; none refused |
+| Batches of moves that name 4 million empty tenants, under a tenant's token | 1,549 MiB; every bystander refused | 595 to 605 MiB in three runs; none refused |
 | A small get that waits, in a batch padded to 7 MB | 663 MiB in 3 s; over 1,200 in 20 s | 548 MiB in 3 s; on a node with empty caches, 255 in 20 s |
 | 3,000 HTTP/2 connections that make no call | A new connection is not accepted in 20 s | It waits for up to 2.5 s |
 | 4,096 creations to a batch | The neighbour's fourth write is `overloaded` | None is |
@@ -42,6 +42,13 @@ very many addresses, can still close a handshake that takes over a quarter of a 
 Admission gave each tenant an allowance, and each creation names a new tenant. All of one credential's creations now count as one tenant's writes. Commits to thousands of existing tenants
 would have done the same harm, so credentials also take turns in the line, and an overload sheds early only those that have an even share of what waits.
 In `admission`'s own test, at three times capacity, 297 of a neighbour's 400 writes were shed before and none after.
+
+That was not enough. The neighbour's write still took 375 ms, and in one run of two the directory lost its leader. A profile showed the loop busy with receiving creations and shedding them.
+Being shed has a price, but each creation was a new payer with nothing owed. A credential's creations are now one payer, and the neighbour's write takes 5 ms.
+
+**Not solved:** an application that floods 4,096 existing tenants of one shard escapes that price in the same way. A neighbour's write then takes some 200 ms. At first 3 of 1,000 of its requests were refused.
+Two rules could do that, and both were changed: a write that was left waiting alone counted as the flood, and a read that was merely slow needed room for the largest answer. Two runs since have had no refusal.
+To charge the credential as a whole would shut a shop out of every shard because one leader is slow, so that was not built.
 
 ## Others of the same classes
 
