@@ -23,6 +23,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Possible losses](possible-losses.md): why neither region can prove a disk current, and sixteen bytes that can
 - [Proving the link before a move](proving-the-link.md): one echoed clock, and the window that no design closes
 - [Zeros that were not true](zeros-that-were-not-true.md): lower bounds, and three ways to ask a region that is cut off
+- [A region comes back](a-region-comes-back.md): reads that are passed on, the loops behind an outage, and a simulator that charges for work
 - [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
 
 ## Speed and size
@@ -47,6 +48,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [What decoding and waiting may cost](decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
+- [A share of each round](a-share-of-each-round.md): catching up with no pace and no deadline
 - [Draining a backlog](draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk
 - [What a write overwrote](what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them
 - [The stale return](the-stale-return.md): a deadline of its own, and an undo that does less

@@ -77,6 +77,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
 | P6 | answer the other region's read without owning the tenant | core: `TestOnlyTheOwnerAnswersAReadThatIsPassedOn` | later |
 | P6 | pass a first read on to any follower | core: `TestAReadThatIsPassedOnShowsNoLessThanBefore` | later |
+| P6 | refuse reads while catching up, and look again at a fixed pause | the simulator, under load | later |
 | P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |
 
 ## What the tests missed
