@@ -42,10 +42,23 @@ taken out of the router, on three seeds that kill a region:
 | The same, with the mend | 23, 23, 28 s | none |
 
 So the old simulator could not have found it. Its first 48 seeds on the mended code failed twice, and both were real: a refused read still cost as much as an answer, and a slow leader could apply
-a backlog for so long that it lost its lead. After those were mended, 72 seeds passed.
+a backlog for so long that it lost its lead. After those were mended, 72 seeds passed, and 239 of the next 240.
+**Seed 322, on `87998df`, is not mended:** while a region on empty disks was re-seeded, the survivor's leader stalled and handed over, the re-seed began again, and a read was missed in that second.
 
 ## On six cores
 
 `scripts/pinned 0-5 workloads/six-cores.json`
 
-SIXCORES
+Other clusters ran on the machine's other cores, and on the same disk. The aims are 0.01% missed in every phase, a wait of 1.5 s at most for a read, and normal lag in 45 s.
+
+| | Lag is normal after, s | Missed after the return | Longest read, s | Write p99 after the return, ms |
+|---|---|---|---|---|
+| `5df0867`, the old pacer, three runs | 9.3 to 11.1 | 0, 0, 0.049% | 0.44 | 101 to 326 |
+| `944a4b8`, three runs | 8.3 to 10.1 | 0, 0, 0.019% | 0.57 | 94 to 247 |
+| `87998df`, eight runs, four at a time | 12.5 to 14.1 | none in five; 0.011, 0.023, 0.038% | 0.7 to 1.7; over 1.5 in three | 522 to 1,548 |
+
+**The outage is gone, but the aims are not met in every run.** Nearly all that is missed after the return is writes shed as `overloaded`. The last row's steady write p99 was already 144 to 204 ms, where the
+others had 17 to 44, and we did not find out whether the neighbours or the code between the commits made it so. In the 20 s after the death up to 0.016% were missed, all of them token reads that were
+refused as `not_caught_up`, presumably for writes that had not left East.
+
+A node with 1.4 GB was rebuilt in 30 and 41 s, under load and on one core. That path is unchanged; at that rate the full size's 4.3 GB would take 90 to 130 s, which was not measured.
