@@ -56,3 +56,8 @@ To charge the credential as a whole would shut a shop out of every shard because
   The buffers now come in finer sizes, and tiny frames are charged.
 - A JSON object could give `"ops"` 1,300 times, with 1,000 operations each. That took a neighbour's write from 2 ms to 151. It is refused now, and takes it to 3.
 - A stream that was held back could be replaced by a new one. With an application's forbidden moves, a neighbour's write took 287 ms, and 50 once new streams wait too.
+
+## What did not help
+
+The swelling requests leave the least margin: about 600 MiB when they follow the large commits, and 502 to 537 by themselves. Reusing the 8 MB buffers that batches are copied into
+gave 511 to 535 in four rounds, so it was not kept.
