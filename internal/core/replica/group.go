@@ -115,6 +115,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			return false
 		}
 		g.invitedTo = m.GetTerm() + 1
+		g.host.noteHandOver(from)
 	case raftpb.MsgApp:
 		if g.contradictsCommitted(m) {
 			g.erase("its leader has another history")

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -47,5 +49,83 @@ func TestASlowMomentMovesNoLeader(t *testing.T) {
 	c.node("a").syncTime = 0
 	if elections += c.keepBusy(5 * time.Second); elections != 0 {
 		t.Fatalf("there were %d elections", elections)
+	}
+}
+
+// leadUnderLoad keeps the groups busy while each leadership adds to the time of its node's syncs.
+func (c *cluster) leadUnderLoad(d time.Duration, cost func(*node) time.Duration) (elections uint64) {
+	for end := c.Now() + d; c.Now() < end; {
+		for _, n := range c.nodes {
+			n.syncTime = time.Millisecond / 2
+			for _, l := range n.lists {
+				if l.status.Leading {
+					n.syncTime += cost(n)
+				}
+			}
+		}
+		elections += c.keepBusy(time.Second / 10)
+	}
+	return elections
+}
+
+// oneLeader returns three nodes of which "a" leads every group, as placement has it in a cell.
+func oneLeader(t *testing.T, groups int) *cluster {
+	c := running(t, 3, groups)
+	for id := range GroupID(groups) {
+		c.place(id, "a", "b", "c")
+	}
+	c.settle()
+	return c
+}
+
+func TestLeadershipComesToRestUnderLoad(t *testing.T) {
+	const groups = 4
+	for name, slow := range map[string]string{"one machine is slow when it leads": "a", "any machine is slow when it leads": "abc"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := oneLeader(t, groups)
+			elections := c.leadUnderLoad(45*time.Second, func(n *node) time.Duration {
+				return time.Duration(strings.Count(slow, n.name)) * 3 * time.Millisecond
+			})
+			if elections == 0 || elections > groups {
+				t.Errorf("%d groups were handed over %d times", groups, elections)
+			}
+			for _, n := range c.nodes {
+				n.syncTime = 0
+			}
+			c.settle()
+		})
+	}
+}
+
+func TestASuccessorThatLaterBecomesSlowGivesWayToo(t *testing.T) {
+	c := oneLeader(t, 4)
+	c.node("a").syncTime = 10 * time.Millisecond
+	c.keepBusy(10 * time.Second)
+	c.node("a").syncTime = 0
+	c.keepBusy(20 * time.Second)
+	successor := c.leader(0).node
+	successor.syncTime = 10 * time.Millisecond
+	c.keepBusy(10 * time.Second)
+	for id, l := range successor.lists {
+		if l.status.Leading {
+			t.Errorf("%s still leads group %d", successor.name, id)
+		}
+	}
+}
+
+func TestEachRelapseMakesTheRestLonger(t *testing.T) {
+	var r respite
+	var rests []ticks
+	for _, wellFor := range []ticks{0, 0, shortestRest / 2, 0, 2 * longestRest} {
+		for range wellFor / speedPeriod {
+			r.pass(speedPeriod)
+		}
+		r.extend()
+		rests = append(rests, r.left)
+		r.pass(r.left)
+	}
+	if want := []ticks{shortestRest, 4 * shortestRest, longestRest, longestRest, shortestRest}; !slices.Equal(rests, want) {
+		t.Errorf("the rests lasted %v ticks, want %v", rests, want)
 	}
 }
