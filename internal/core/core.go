@@ -58,6 +58,8 @@ type Config struct {
 	SnapshotPieceBytes int
 
 	Traffic func() *pb.NodeTraffic
+	// Busy, if set, returns the processor time that the node has used so far, divided by its cores.
+	Busy func() time.Duration
 }
 
 // Core is a running node, less its listeners.
@@ -102,18 +104,27 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link.CallRoll = host.CallRoll
 	r.Start(host, failover.New(m, d, l, r))
 	core := &Core{host: host, directory: d, lease: l, router: r}
-	d.SetLoad(core.load)
+	if c.Busy != nil {
+		d.SetUsage(func() directory.Usage { return core.usage(c.Busy()) })
+	}
 	d.SetAlone(core.alone)
 	d.Start(host)
 	return core, nil
 }
 
-func (c *Core) load() map[replica.GroupID]uint64 {
-	load := map[replica.GroupID]uint64{}
+// readsPerEntry is about how many reads cost a replica as much as one entry of either log, from the wire to the disk.
+const readsPerEntry = 3
+
+func (c *Core) usage(busy time.Duration) directory.Usage {
+	u := directory.Usage{Busy: busy, CatchingUp: c.router.Mirror.Backlogged(), Shards: map[uint32]directory.ShardUsage{}}
 	for s := range c.router.Copies {
-		load[replica.GroupID(s.ID)] = s.Requests()
+		// A replica that is not ready may yet take a snapshot, whose entries were no work of this node's.
+		if s.Status().Ready {
+			entries := s.Account().Outbox.End + s.Account().Inbox.End
+			u.Shards[s.ID] = directory.ShardUsage{Work: s.Requests() + readsPerEntry*entries, Bytes: c.host.StoredBytes(replica.GroupID(s.ID))}
+		}
 	}
-	return load
+	return u
 }
 
 func (c *Core) alone() bool {

@@ -31,6 +31,7 @@ import (
 	"tidewell.dev/homeport/internal/system/quiet"
 	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/internal/system/threads"
+	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -123,7 +124,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
-		Traffic: n.traffic.read,
+		Traffic: n.traffic.read, Busy: usage.PerCore(),
 	})
 }
 

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -31,9 +30,7 @@ type agent struct {
 	beating   cooldown
 	holdings  *directorypb.Holdings
 	confirmed uint64 // the revision of holdings that the steward has
-	served    func() map[replica.GroupID]uint64
-	counted   map[replica.GroupID]uint64
-	counting  cooldown
+	gauge     gauge
 
 	obeyed    uint64 // the edition last placed
 	placed    map[uint32][]string
@@ -185,24 +182,10 @@ func (a *agent) report(editions *directorypb.Editions) {
 	r := &directorypb.Report{
 		Ticket: a.session, Editions: editions, Version: a.near.chart.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
+		Load: a.gauge.measure(now),
 	}
 	if a.confirmed != a.holdings.Revision {
 		r.Holdings = a.holdings
 	}
-	if a.served != nil && a.counting.due(now, loadWindow) {
-		r.Loads = a.countLoads()
-	}
 	a.send(a.leader, &directorypb.Message{Body: &directorypb.Message_Report{Report: r}})
-}
-
-// countLoads returns what each copy has served since the last count.
-func (a *agent) countLoads() (loads []*directorypb.Load) {
-	served := a.served()
-	for _, id := range slices.Sorted(maps.Keys(served)) {
-		if before, ok := a.counted[id]; ok && served[id] >= before {
-			loads = append(loads, &directorypb.Load{Group: uint32(id), Requests: served[id] - before})
-		}
-	}
-	a.counted = maps.Clone(served)
-	return loads
 }

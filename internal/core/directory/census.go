@@ -102,7 +102,7 @@ func (st *steward) restore(later *chart) *chart {
 	}
 	for _, g := range later.Groups {
 		if own := findGroup(st.chart(), g.Id); own == nil || own.Unsure {
-			change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: g.Nodes, Weight: g.Weight, Unsure: true})
+			change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
 		}
 	}
 	return change
@@ -118,8 +118,8 @@ func (st *steward) found() *chart {
 		change.Members = append(change.Members, m)
 		nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
 	}
-	for id, names := range placement.Arrange(nodes, slices.Repeat([]placement.Group{{Weight: 1}}, st.config.Shards)) {
-		change.Groups = append(change.Groups, &group{Id: uint32(id), Nodes: names, Weight: 1, Unsure: true})
+	for id, names := range placement.Arrange(nodes, make([][]string, st.config.Shards)) {
+		change.Groups = append(change.Groups, &group{Id: uint32(id), Nodes: names, Unsure: true})
 	}
 	change.Groups = append(change.Groups, &group{Id: uint32(replica.DirectoryGroup), Nodes: st.seats(), Unsure: true})
 	return change
@@ -149,7 +149,7 @@ func (st *steward) confirmGroups() *chart {
 		if len(without(voters, nodes)) > 0 {
 			nodes = withFirst(voters, s.node)
 		}
-		change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: nodes, Weight: g.Weight})
+		change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: nodes})
 		st.goal = goal{}
 		for _, name := range nodes {
 			if findMember(c, name) == nil && !slices.ContainsFunc(change.Members, func(m *member) bool { return m.Name == name }) {

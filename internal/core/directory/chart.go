@@ -25,11 +25,11 @@ func byNameAndHash(a, b *pb.Credential) int {
 
 func sameMember(a, b *member) bool {
 	return a.Peer == b.Peer && a.Zone == b.Zone && a.Grpc == b.Grpc && a.Http == b.Http &&
-		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down
+		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down && a.ExtraShards == b.ExtraShards
 }
 
 func sameGroup(a, b *group) bool {
-	return a.Unsure == b.Unsure && a.Weight == b.Weight && slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Holders, b.Holders)
+	return a.Unsure == b.Unsure && slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Holders, b.Holders)
 }
 
 func sameCredential(a, b *pb.Credential) bool { return precedence(a, b) == 0 }

@@ -30,7 +30,7 @@ type contact struct {
 
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
-	loads    []*directorypb.Load
+	load     *directorypb.Load
 }
 
 func (st *steward) contact(name, address string) *contact {
@@ -162,7 +162,7 @@ func (st *steward) admit() {
 		st.publish()
 		for i, c := range greeted {
 			if c.ticket == tickets[i] && !c.open {
-				c.open = true
+				c.open, c.load = true, nil
 				if c.holdings != nil {
 					c.holdings.Revision = 0 // It may have restarted, and count from the start.
 				}
@@ -207,8 +207,8 @@ func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
 		c.holdings = r.Holdings
 		st.noticed()
 	}
-	if r.Loads != nil {
-		c.loads = r.Loads
+	if r.Load != nil {
+		c.load = r.Load
 	}
 	if r.Editions != nil {
 		c.editions = r.Editions

@@ -148,29 +148,6 @@ func TestTheAtlasFollowsTheRealLeaders(t *testing.T) {
 	}
 }
 
-func TestLastingLoadMovesShardsAndABurstDoesNot(t *testing.T) {
-	r := settledRegion(t, "......", 12)
-	hot, served := true, map[replica.GroupID]uint64{}
-	r.nodes[0].SetLoad(func() map[replica.GroupID]uint64 {
-		for id := range replica.GroupID(12) {
-			served[id] += 10_000
-		}
-		if hot {
-			served[0] += 500_000
-		}
-		return served
-	})
-	r.world.Run(3 * loadWindow)
-	hot = false
-	r.world.Run(loadWindow)
-	hot = true
-	r.world.Run(3 * loadWindow)
-	r.expectCopies(6, 6, 6, 6, 6, 6)
-	r.world.Run(4 * loadWindow)
-	r.settle()
-	r.expectCopies(4, 4, 4, 8, 8, 8)
-}
-
 func TestAShardMovesOneNodeAtATime(t *testing.T) {
 	r := settledRegion(t, "...", 12)
 	r.grow("...")

@@ -23,10 +23,9 @@ const calm = 2 * time.Second
 
 // goal is where the groups should end up. It is made anew only when what it was made from changes.
 type goal struct {
-	nodes   []placement.Node
-	weights []uint32
-	groups  [][]string // in the chart's order
-	since   machine.Instant
+	nodes  []placement.Node
+	groups [][]string // in the chart's order
+	since  machine.Instant
 }
 
 func (st *steward) aim() {
@@ -34,21 +33,20 @@ func (st *steward) aim() {
 	var nodes []placement.Node
 	for _, m := range c.Members {
 		if eligible(m) {
-			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
+			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone, Extra: int(m.ExtraShards)})
 		}
 	}
-	if slices.Equal(nodes, g.nodes) && slices.EqualFunc(c.Groups, g.weights, func(a *group, w uint32) bool { return a.Weight == w }) {
+	if slices.Equal(nodes, g.nodes) {
 		return
 	}
 	*g = goal{nodes: nodes, since: st.m.Now()}
-	var groups []placement.Group
+	var groups [][]string
 	for _, present := range c.Groups {
-		g.weights = append(g.weights, present.Weight)
-		groups = append(groups, placement.Group{Nodes: present.Nodes, Weight: int(present.Weight)})
+		groups = append(groups, present.Nodes)
 	}
 	// With too few nodes to go to, a copy that is away is still worth more than none.
 	if last := len(groups) - 1; len(nodes) >= min(placement.Copies, len(c.Members)) {
-		g.groups = append(placement.Arrange(nodes, groups[:last]), placement.Mend(nodes, groups[last].Nodes))
+		g.groups = append(placement.Arrange(nodes, groups[:last]), placement.Mend(nodes, groups[last]))
 	}
 }
 
@@ -72,7 +70,7 @@ func (st *steward) move() *chart {
 				nodes, handovers = target, handovers+1
 			}
 			if nodes != nil {
-				change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: nodes, Weight: g.Weight})
+				change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: nodes})
 			}
 		}
 	}

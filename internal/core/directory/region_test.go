@@ -37,6 +37,21 @@ type node struct {
 	host       *replica.Host
 	*Service
 	sent traffic
+	// room, if set, is what its disk says of itself.
+	room *vfs.DiskUsage
+}
+
+// measuredDisk is a node's disk, with the size that a test gives it.
+type measuredDisk struct {
+	vfs.FS
+	node *node
+}
+
+func (d measuredDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.node.room == nil {
+		return d.FS.GetDiskUsage(path)
+	}
+	return *d.node.room, nil
 }
 
 // meter counts what the directory sends.
@@ -130,7 +145,7 @@ func (r *region) start(nodes ...*node) {
 		c.FS, c.Zone, c.GRPC = n.disk, n.zone, n.name+":2"
 		s := New(meter{n.machine, &n.sent}, c)
 		host, err := replica.Open(n.machine, replica.Config{
-			FS: n.disk, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
+			FS: measuredDisk{n.disk, n}, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
 			NewStateMachine: func(g *replica.Group) replica.StateMachine {
 				if g.ID() == replica.DirectoryGroup {
 					return s.NewStateMachine(g)

@@ -163,8 +163,8 @@ func (s *Service) LossyRestarts() uint64 {
 	return s.state.counters.LossyRestarts
 }
 
-// SetLoad names the source of how many requests each copy on this node has served so far.
-func (s *Service) SetLoad(served func() map[replica.GroupID]uint64) { s.agent.served = served }
+// SetUsage names the source of what this node has done so far. Without one, no shard is moved for its load.
+func (s *Service) SetUsage(read func() Usage) { s.agent.gauge.read = read }
 
 // changed starts and stops the steward. One steward lasts for one Raft term at most.
 func (s *Service) changed(status replica.Status) {

@@ -122,7 +122,7 @@ func (s *state) restart(b keyspace.Batch, r replica.Restart) {
 	}
 	doubt := &chart{}
 	for _, g := range s.chart.Groups {
-		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Weight: g.Weight, Unsure: true})
+		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
 	}
 	// The version stays, so that a node that knows of a later one can still tell.
 	doubt.Version = s.chart.Version

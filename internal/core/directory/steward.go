@@ -32,7 +32,7 @@ type steward struct {
 
 	census  census
 	goal    goal
-	scale   scale
+	balance balance
 	link    link
 	grantor grantor
 }
@@ -72,7 +72,7 @@ func (st *steward) tick() {
 	st.pullFar(now)
 	st.renewTrust(now)
 	st.finishSpreading()
-	st.weigh(now)
+	st.watchLoad(now)
 	if st.planning.due(now, planGap) {
 		st.unplanned = true
 	}
@@ -99,7 +99,7 @@ func (st *steward) plan() (*chart, error) {
 	if st.census.over = !counting; counting {
 		return change, nil
 	}
-	for _, planner := range []func() *chart{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.reweigh, st.move} {
+	for _, planner := range []func() *chart{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.move, st.relieve} {
 		if change := planner(); !isEmpty(change) {
 			return change, nil
 		}
@@ -136,7 +136,7 @@ func (st *steward) observed() *chart {
 	}
 	for i, g := range c.Groups {
 		if h := st.likelyHolders(g); !slices.Equal(h, g.Nodes) {
-			seen.Groups[i] = &group{Id: g.Id, Nodes: g.Nodes, Unsure: g.Unsure, Weight: g.Weight, Holders: h}
+			seen.Groups[i] = &group{Id: g.Id, Nodes: g.Nodes, Unsure: g.Unsure, Holders: h}
 		}
 	}
 	return seen

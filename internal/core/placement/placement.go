@@ -7,8 +7,8 @@
 //
 // An arrangement has these properties, in order of precedence:
 //   - a shard has three copies on different nodes, over as many zones as there are;
-//   - cells carry weight in proportion to what they can hold, and a cell's nodes share its copies
-//     evenly, while as few as possible lead them;
+//   - cells have shards in proportion to what they can hold, apart from those that Relieve has moved
+//     for their load, and a cell's nodes share its copies evenly, while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
 package placement
 
@@ -21,28 +21,22 @@ import (
 const Copies = 3
 
 // Node may hold copies. A node without a zone is taken to fail on its own.
-type Node struct{ Name, Zone string }
-
-// Group is a shard as it is placed now.
-type Group struct {
-	// Nodes hold it, the leader first. A new shard has none.
-	Nodes []string
-	// Weight is how many ordinary shards it counts for; at least 1.
-	Weight int
+type Node struct {
+	Name, Zone string
+	// Extra is how many shards Relieve has given to the node's cell, less those that it has taken away.
+	// Without it Arrange would find the cells uneven, and move shards back.
+	Extra int
 }
 
 // Compare orders names so that "east-2" comes before "east-10". Cells are first cut in this order,
 // which gives two regions that number their nodes alike the same layout.
 func Compare(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
-// Arrange returns, for each group, the nodes that should hold it, the leader first. Copies on nodes
+// Arrange takes the nodes that hold each group, the leader first, and returns those that should. Copies on nodes
 // that are not given are moved to those that are, of which there must be at least one.
-func Arrange(nodes []Node, groups []Group) [][]string {
+func Arrange(nodes []Node, groups [][]string) [][]string {
 	r := newRegion(nodes)
-	shards := make([]*shard, len(groups))
-	for i, g := range groups {
-		shards[i] = &shard{nodes: r.indexes(g.Nodes), weight: g.Weight}
-	}
+	shards := r.shards(groups)
 	// Cells are read from the placement, so an arrangement can reveal better cells than those that
 	// it was made from. Go on until it does not, which is nearly always at the second pass.
 	const passes = 8
@@ -88,8 +82,8 @@ type region struct {
 }
 
 type shard struct {
-	nodes  []int
-	weight int
+	id    int
+	nodes []int
 }
 
 func newRegion(nodes []Node) *region {
@@ -106,6 +100,14 @@ func newRegion(nodes []Node) *region {
 	}
 	r.perZone = (r.copies + r.zones - 1) / r.zones
 	return r
+}
+
+func (r *region) shards(groups [][]string) []*shard {
+	shards := make([]*shard, len(groups))
+	for i, names := range groups {
+		shards[i] = &shard{id: i, nodes: r.indexes(names)}
+	}
+	return shards
 }
 
 func (r *region) indexes(names []string) (nodes []int) {

@@ -20,15 +20,8 @@ func nodesIn(zones string) (nodes []Node) {
 
 func plain(n int) []Node { return nodesIn(strings.Repeat(".", n)) }
 
-func groupsOf(layout [][]string) (groups []Group) {
-	for _, nodes := range layout {
-		groups = append(groups, Group{Nodes: nodes, Weight: 1})
-	}
-	return groups
-}
-
 func fresh(nodes []Node, shards int) [][]string {
-	return Arrange(nodes, groupsOf(make([][]string, shards)))
+	return Arrange(nodes, make([][]string, shards))
 }
 
 type tally struct{ copies, leaders, peers []int }
@@ -94,7 +87,7 @@ func TestCellsHoldContiguousShardsInTheNodesOrder(t *testing.T) {
 func TestGrowingMovesNoMoreThanTheNewNodesHold(t *testing.T) {
 	for _, c := range [][2]int{{3, 4}, {3, 6}, {6, 12}, {12, 15}, {99, 102}} {
 		before := fresh(plain(c[0]), 1020)
-		after := Arrange(plain(c[1]), groupsOf(before))
+		after := Arrange(plain(c[1]), before)
 		got, least := count(plain(c[1]), after), 0
 		for _, n := range got.copies[c[0]:] {
 			least += n
@@ -108,7 +101,7 @@ func TestGrowingMovesNoMoreThanTheNewNodesHold(t *testing.T) {
 func TestALostNodeIsRebuiltOnSeveralAndItsCellComesBack(t *testing.T) {
 	nodes := plain(12)
 	whole := fresh(nodes, 96)
-	mended := Arrange(nodes[1:], groupsOf(whole))
+	mended := Arrange(nodes[1:], whole)
 	receivers := map[string]bool{}
 	for i := range whole[:24] {
 		for _, name := range mended[i] {
@@ -120,21 +113,9 @@ func TestALostNodeIsRebuiltOnSeveralAndItsCellComesBack(t *testing.T) {
 	if len(receivers) < 3 {
 		t.Errorf("only %v rebuild", slices.Sorted(maps.Keys(receivers)))
 	}
-	got := count(nodes, Arrange(nodes, groupsOf(mended)))
+	got := count(nodes, Arrange(nodes, mended))
 	if spread(got.copies) > 4 || slices.Max(got.peers) > 2 {
 		t.Errorf("after its return: %+v", got)
-	}
-}
-
-func TestAHeavyShardGetsRoom(t *testing.T) {
-	groups := groupsOf(fresh(plain(6), 24))
-	groups[0].Weight = 9
-	after := Arrange(plain(6), groups)
-	if !slices.Equal(after[0], groups[0].Nodes) {
-		t.Errorf("the heavy shard itself moved, to %v", after[0])
-	}
-	if got := count([]Node{{Name: after[0][0]}}, after); got.copies[0] != 8 {
-		t.Errorf("its leader has %d copies, want 8", got.copies[0])
 	}
 }
 
@@ -147,14 +128,16 @@ func TestMendKeepsWhatTheZonesAllow(t *testing.T) {
 func TestAnyHistoryEndsInASoundAndStableLayout(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		all := nodesIn(rapid.StringMatching(`\.{3,20}|[ab]{3,12}|[abc]{3,20}|[a-e.]{3,20}`).Draw(t, "zones"))
-		groups := groupsOf(make([][]string, rapid.IntRange(1, 100).Draw(t, "shards")))
+		groups := make([][]string, rapid.IntRange(1, 100).Draw(t, "shards"))
 		for range 4 {
 			nodes := rapid.Permutation(all).Draw(t, "order")[:rapid.IntRange(3, len(all)).Draw(t, "nodes")]
-			groups[0].Weight = rapid.IntRange(1, 12).Draw(t, "weight")
+			for i := range nodes {
+				nodes[i].Extra = rapid.IntRange(-4, 4).Draw(t, "extra")
+			}
 			layout := Arrange(nodes, groups)
 			for i, names := range layout {
 				checkZones(t, nodes, names)
-				groups[i].Nodes = names
+				groups[i] = names
 			}
 			if again := Arrange(nodes, groups); !slices.EqualFunc(layout, again, slices.Equal) {
 				t.Fatalf("arranging again changed\n%v to\n%v", layout, again)
@@ -182,7 +165,7 @@ func checkZones(t *rapid.T, nodes []Node, names []string) {
 
 func BenchmarkArrange(b *testing.B) {
 	nodes := plain(1000)
-	groups := groupsOf(fresh(nodes, 4096))
+	groups := fresh(nodes, 4096)
 	b.Run("new", func(b *testing.B) {
 		for b.Loop() {
 			fresh(nodes, 4096)

@@ -52,9 +52,9 @@ func house(cells []*cell, shards []*shard) {
 }
 
 func even(cells []*cell) bool {
-	weight, capacity := 0, 0
+	weight, capacity := 0, totalCapacity(cells)
 	for _, c := range cells {
-		weight, capacity = weight+c.weight, capacity+c.capacity
+		weight += c.weight
 	}
 	return !slices.ContainsFunc(cells, func(c *cell) bool {
 		has, fair := c.weight*capacity, weight*c.capacity
@@ -71,13 +71,10 @@ func shift(cells []*cell) bool {
 		return cmp.Compare((2*b.weight-1)*a.capacity, (2*a.weight-1)*b.capacity)
 	})
 	for _, from := range fullest {
-		s, found := best(from.shards, func(s *shard) []int {
-			gain := s.weight * ((2*from.weight-s.weight)*to.capacity - (2*to.weight+s.weight)*from.capacity)
-			if gain <= 0 {
-				return nil
-			}
-			return []int{gain, to.copiesOf(s) - from.copiesOf(s)}
-		})
+		if (2*from.weight-1)*to.capacity <= (2*to.weight+1)*from.capacity {
+			break
+		}
+		s, found := best(from.shards, func(s *shard) []int { return []int{to.copiesOf(s) - from.copiesOf(s)} })
 		if found {
 			from.remove(s)
 			to.add(s)
@@ -95,12 +92,12 @@ func emptiest(cells []*cell) *cell {
 
 func (c *cell) add(s *shard) {
 	c.shards = append(c.shards, s)
-	c.weight += s.weight
+	c.weight++
 }
 
 func (c *cell) remove(s *shard) {
 	c.shards = slices.DeleteFunc(c.shards, func(other *shard) bool { return other == s })
-	c.weight -= s.weight
+	c.weight--
 }
 
 func (c *cell) copiesOf(s *shard) (copies int) {

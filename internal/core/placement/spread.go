@@ -11,14 +11,14 @@ func (r *region) spreadCopies(c *cell) {
 	for _, s := range c.shards {
 		s.nodes = r.choose(slices.DeleteFunc(s.nodes, func(n int) bool { return !slices.Contains(c.nodes, n) }))
 		for _, n := range s.nodes {
-			load[n] += s.weight
+			load[n]++
 		}
 	}
 	for _, s := range c.shards {
 		kept := len(s.nodes)
 		s.nodes = r.choose(append(s.nodes, lightestFirst(c.nodes, load)...))
 		for _, n := range s.nodes[kept:] {
-			load[n] += s.weight
+			load[n]++
 		}
 	}
 	for r.level(c, load) {
@@ -31,8 +31,8 @@ func (r *region) level(c *cell, load map[int]int) (moved bool) {
 	for i, from := range slices.Backward(order) {
 		for _, to := range order[:i] {
 			for _, s := range c.shards {
-				if s.weight < load[from]-load[to] && r.moveCopy(s, from, to) {
-					load[from], load[to] = load[from]-s.weight, load[to]+s.weight
+				if load[from]-load[to] > 1 && r.moveCopy(s, from, to) {
+					load[from], load[to] = load[from]-1, load[to]+1
 					return true
 				}
 			}

@@ -78,9 +78,10 @@ type Host struct {
 	sending      []*outgoing
 	receiving    int // snapshots
 
-	unready  atomic.Int64
-	pressure atomic.Pointer[Pressure]
-	probing  bool
+	unready   atomic.Int64
+	pressure  atomic.Pointer[Pressure]
+	probing   bool
+	liveBytes map[engine.SpaceID]uint64
 
 	// working is held for reading by work off the loop, so that Close can wait for it.
 	working sync.RWMutex

@@ -34,6 +34,9 @@ func (h *Host) Pressure() Pressure {
 	return p
 }
 
+// StoredBytes returns what this node's replica of a group takes on the disk, or zero if the store cannot tell.
+func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
+
 func (h *Host) probeDisk() {
 	p := *h.pressure.Load()
 	p.Stalled = h.syncer.stalled()
@@ -42,11 +45,10 @@ func (h *Host) probeDisk() {
 		return
 	}
 	h.probing = true
-	was, compactionDue := p, false
+	was, stats := p, engine.Stats{}
 	h.offLoop(func() error {
-		stats := h.store.Engine().Stats()
-		p.Debt, compactionDue = stats.Debt, stats.CompactionDue
-		p.Strained = p.Debt >= engine.StrainedDebt
+		stats = h.store.Engine().Stats()
+		p.Debt, p.Strained = stats.Debt, stats.Debt >= engine.StrainedDebt
 		return h.tendRoom(&p)
 	}, func(err error) {
 		if err != nil {
@@ -57,7 +59,8 @@ func (h *Host) probeDisk() {
 		}
 		h.probing, p.Stalled = false, h.syncer.stalled()
 		h.pressure.Store(&p)
-		if compactionDue && !h.compacting {
+		h.liveBytes = stats.LiveBytes
+		if stats.CompactionDue && !h.compacting {
 			h.compact()
 		}
 	})

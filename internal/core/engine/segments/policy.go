@@ -92,11 +92,12 @@ func (v *version) victims(c conditions) map[uint64]bool {
 
 // Stats implements engine.Engine. The debt begins at a quarter more garbage than is tolerated, and strains at twice as much.
 func (st *Store) Stats() engine.Stats {
-	stats, c := engine.Stats{WrittenBytes: st.written.Load()}, st.conditions()
+	stats, c := engine.Stats{WrittenBytes: st.written.Load(), LiveBytes: map[engine.SpaceID]uint64{}}, st.conditions()
 	// A small store's garbage comes in lumps that are large beside it, and harms nobody.
 	garbage, tolerated := int64(0), 16*st.tuning.spareBytes+1
 	for _, s := range st.allSpaces() {
 		v := s.current.Load()
+		stats.LiveBytes[s.id] = uint64(v.live)
 		garbage, tolerated = garbage+v.size-v.live, tolerated+v.toleratedGarbage(c)
 		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.lingering.Load()
 	}
