@@ -26,7 +26,8 @@ bench: build
 	bin/homeport bench --cluster "$$dir/cluster.json" --workload $(WORKLOAD) --scale $(SCALE) \
 		--json bin/bench.json --raw bin/bench.raw.gz
 
-# Beside the baseline commit and PostgreSQL, on Debian or Ubuntu. For more choices: compare/run -h
+# Beside aaf5576 (or the commits in BESIDE), the baseline commit and PostgreSQL, on Debian or Ubuntu.
+# For more choices: compare/run -h
 compare: ROUNDS ?= 1
 compare:
 	compare/run -rounds $(ROUNDS)

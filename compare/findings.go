@@ -19,11 +19,17 @@ type row struct {
 
 func last(r *results.Report) results.Phase { return r.Phases[len(r.Phases)-1] }
 
-var rows = []row{
-	{"traffic", "Server CPU for the same traffic, us an operation", "%.1f", func(r *results.Report) float64 { return last(r).ServerMicrosPerOp }, true},
-	{"traffic", "  write p99, ms", "%.1f", func(r *results.Report) float64 { return last(r).WriteMs.P99 }, false},
-	{"traffic", "  read p99, ms", "%.1f", func(r *results.Report) float64 { return last(r).ReadMs.P99 }, false},
-	{"traffic", "  missed, %", "%.3f", func(r *results.Report) float64 { return 100 * last(r).FailedShare }, false},
+// steadyRows describe a trial of steady traffic. Its CPU means little if the system missed much of that traffic.
+func steadyRows(trial, traffic string) []row {
+	return []row{
+		{trial, "Server CPU for " + traffic + ", us an operation", "%.1f", func(r *results.Report) float64 { return last(r).ServerMicrosPerOp }, true},
+		{trial, "  write p99, ms", "%.1f", func(r *results.Report) float64 { return last(r).WriteMs.P99 }, false},
+		{trial, "  read p99, ms", "%.1f", func(r *results.Report) float64 { return last(r).ReadMs.P99 }, false},
+		{trial, "  missed, %", "%.3f", func(r *results.Report) float64 { return 100 * last(r).FailedShare }, false},
+	}
+}
+
+var rows = slices.Concat(steadyRows("traffic", "a tenth of the peak"), steadyRows("heavy", "40% of the peak"), []row{
 	{"one-tenant", "One tenant's writes a second", "%.0f", func(r *results.Report) (best float64) {
 		for _, p := range r.Phases {
 			best = max(best, p.WritesPerS)
@@ -36,16 +42,16 @@ var rows = []row{
 		}
 		return rate
 	}, true},
-}
+})
 
 // findings has a figure for each round.
 type findings map[cell][]float64
 
-type cell struct{ row, system string }
+type cell struct{ trial, row, system string }
 
 func (f findings) add(s system, report *results.Report) {
 	for _, r := range rows {
-		if at := (cell{r.title, s.name}); r.trial == report.Workload {
+		if at := (cell{r.trial, r.title, s.name}); r.trial == report.Workload {
 			f[at] = append(f[at], r.figure(report))
 			slices.Sort(f[at])
 		}
@@ -53,7 +59,7 @@ func (f findings) add(s system, report *results.Report) {
 }
 
 func (f findings) median(r row, s system) float64 {
-	figures := f[cell{r.title, s.name}]
+	figures := f[cell{r.trial, r.title, s.name}]
 	return figures[len(figures)/2]
 }
 
@@ -69,11 +75,11 @@ func (f findings) print(w io.Writer, systems []system) {
 	}
 	line("", func(s system) string { return s.name })
 	for _, r := range rows {
-		if f[cell{r.title, systems[0].name}] == nil {
+		if f[cell{r.trial, r.title, systems[0].name}] == nil {
 			continue
 		}
 		line(r.title, func(s system) string {
-			if figures := f[cell{r.title, s.name}]; len(figures) > 1 {
+			if figures := f[cell{r.trial, r.title, s.name}]; len(figures) > 1 {
 				return fmt.Sprintf(r.format+" ("+r.format+"-"+r.format+")", f.median(r, s), figures[0], figures[len(figures)-1])
 			}
 			return fmt.Sprintf(r.format, f.median(r, s))

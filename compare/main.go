@@ -1,4 +1,4 @@
-// Compare measures Homeport beside its own first version and beside PostgreSQL: the same generator,
+// Compare measures Homeport beside its own earlier versions and beside PostgreSQL: the same generator,
 // the same checks and the same cores for each. The script `run` gets what it needs and starts it.
 package main
 
@@ -27,17 +27,26 @@ var trialFiles embed.FS
 
 var (
 	binary   = flag.String("homeport", "", "the build to measure")
-	baseline = flag.String("baseline", "", "the build of the baseline tag")
 	rounds   = flag.Int("rounds", 1, "how often to run each system, in turn")
-	only     = flag.String("trials", "traffic,one-tenant,drain,http", "the trials to run")
+	only     = flag.String("trials", "traffic,heavy,one-tenant,drain,http", "the trials to run")
+	scale    = flag.Float64("scale", 1, "the share of each trial's tenants and rates to use, for a quick try whose figures mean little")
 	cores    = flag.Int("cores", 8, "the cores of each system's servers; at most half the machine's")
 	basePort = flag.Int("base-port", 8100, "the first of the 1,000 ports that it may use")
 )
 
 func main() {
+	var earlier []system
+	flag.Func("earlier", "`NAME=PATH` of another build to measure; may be repeated", func(value string) error {
+		name, path, ok := strings.Cut(value, "=")
+		if !ok {
+			return errors.New("give it as NAME=PATH")
+		}
+		earlier = append(earlier, homeport(name, path))
+		return nil
+	})
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := compare(ctx)
+	err := compare(ctx, earlier)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "compare:", err)
@@ -45,15 +54,13 @@ func main() {
 	}
 }
 
-func compare(ctx context.Context) error {
+func compare(ctx context.Context, earlier []system) error {
 	at, err := chooseCores()
 	if err != nil {
 		return err
 	}
 	systems := []system{homeport("Homeport", *binary), postgresql("PostgreSQL", false), postgresql("PostgreSQL, grouped", true)}
-	if *baseline != "" {
-		systems = slices.Insert(systems, 1, homeport("baseline", *baseline))
-	}
+	systems = slices.Insert(systems, 1, earlier...)
 	found, overHTTP := findings{}, ""
 	for range *rounds {
 		for trial := range strings.SplitSeq(*only, ",") {
@@ -106,6 +113,9 @@ func withCluster(ctx context.Context, s system, at site, trial string, measure f
 	}
 	c := bench.Config{Patience: 10 * time.Minute, Progress: os.Stderr}
 	if c.Workload, err = workload.Parse(content); err != nil {
+		return err
+	}
+	if c.Workload, err = c.Workload.Scaled(*scale); err != nil {
 		return err
 	}
 	if at.dir, err = os.MkdirTemp("", "homeport-compare-"); err != nil {
