@@ -62,3 +62,22 @@ func TestAPayloadInARecycledSegmentCannotPassForARecord(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageToAnyByteOfARecordIsToldFromATornEnd(t *testing.T) {
+	for offset := uint32(0); ; offset++ {
+		fs := vfs.NewMem()
+		s, _ := openTestLog(t, fs)
+		damaged := s.writeEntry(1, &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1)), Data: []byte("first")})
+		s.writeEntry(1, &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("second")})
+		if syncTestLog(t, s); offset == damaged.size {
+			return
+		}
+		data, _ := fs.UnsafeGetFileDataBuffer(s.path(damaged.segment))
+		data[damaged.offset+offset] ^= 0x10
+		var said bytes.Buffer
+		_, _, err := openLogStore(fs, "/", testSegmentBytes, rand.Uint64, slog.New(slog.NewTextHandler(&said, nil)))
+		if err != nil || !bytes.Contains(said.Bytes(), []byte("is damaged")) {
+			t.Fatalf("with byte %d damaged, the log said %q (%v)", offset, &said, err)
+		}
+	}
+}

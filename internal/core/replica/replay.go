@@ -99,7 +99,7 @@ func (r *replay) readSegment(number uint32) (follows bool, err error) {
 		}
 		seg.size += at.size
 	}
-	r.broken = intactLater(data[seg.size:], salt)
+	r.broken = intactLater(data[seg.size:], salt) || intactNearby(data[seg.size:], salt)
 	return true, nil
 }
 
@@ -110,6 +110,18 @@ func intactLater(data []byte, salt uint64) bool {
 		data = data[min(len(data), recordHeader+int(binary.LittleEndian.Uint32(data[8:]))):]
 	}
 	return len(data) >= recordHeader
+}
+
+// intactNearby looks for a good record at every offset, in case it is a length that is damaged. It tries only
+// short records, and not far, since what lies past the end of a recycled segment was chosen by tenants.
+func intactNearby(data []byte, salt uint64) bool {
+	const reach, short = 256 << 10, 2 << 10
+	for offset := range min(len(data), reach) {
+		if openRecord(data[offset:min(len(data), offset+short)], salt) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // readAndSync makes what it reads durable: a process that was killed may have left it in the cache.
