@@ -90,6 +90,11 @@ func nameSchema(example string) *huma.Schema {
 		Not: &huma.Schema{Enum: []any{".", ".."}}, Examples: []any{example}}
 }
 
+// idSchema returns a new schema each time, because huma writes to every schema that is part of a body.
+func idSchema() *huma.Schema {
+	return &huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.OpaqueBytes)}
+}
+
 func textSchema(most int) *huma.Schema { return &huma.Schema{Type: "string", MaxLength: &most} }
 
 func enumSchema(values ...any) *huma.Schema { return &huma.Schema{Type: "string", Enum: values} }

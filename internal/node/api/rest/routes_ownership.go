@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	idParameter           = inPath("id", "The id, as an earlier answer gave it.", &huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.OpaqueBytes)})
+	idParameter           = inPath("id", "The id, as an earlier answer gave it.", idSchema())
 	tenantFilterParameter = inQuery("tenant", "Only this tenant's writes.", prefixParameter.Schema)
 	stateParameter        = inQuery("state", "Only writes in this state.", enumSchema("open", "replayed", "discarded", "superseded", ""))
 	kindParameter         = inQuery("kind", "List writes, which is the default, or creations of tenants, or both.", enumSchema(pb.KindWrite, pb.KindCreation, pb.KindAny, ""))
@@ -170,7 +170,7 @@ type clearLosses struct {
 type lossIDs []string
 
 func (lossIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
-	s.Items = idParameter.Schema
+	s.Items = idSchema()
 	return s
 }
 
