@@ -35,8 +35,8 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 	switch {
 	case proto.Equal(p.east, p.west):
 		return "", nil
-	case c.report.Apart != "":
-		return cmp.Or(compareOwners(east, west), compareSeqs(east, west), "its records or its stranded writes differ"), nil
+	case c.apart():
+		return p.describe(), nil
 	case proto.Equal(east, west) && p.east.RecordsDigest != p.west.RecordsDigest:
 		// No write in flight can explain this, so it stands even if the documents turn out alike.
 		what, err = c.compareRecords(ctx, tenant)
@@ -47,9 +47,22 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 		if what == "" || err != nil {
 			break
 		}
+		// The link may have been cut since the comparison began, or so shortly before that the nodes asked
+		// had not noticed. The operator would then be told that the regions differ though they had caught up.
+		_, eastErr := c.checkContact(ctx, c.east)
+		_, westErr := c.checkContact(ctx, c.west)
+		if err := cmp.Or(eastErr, westErr); err != nil || c.apart() {
+			return p.describe(), err
+		}
 		time.Sleep(lookEvery)
 	}
 	return what, err
+}
+
+// describe says how the digests differ.
+func (p pair) describe() string {
+	east, west := p.east.GetTenant(), p.west.GetTenant()
+	return cmp.Or(compareOwners(east, west), compareSeqs(east, west), "its records or its stranded writes differ")
 }
 
 func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (string, error) {

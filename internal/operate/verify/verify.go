@@ -81,10 +81,23 @@ func Regions(ctx context.Context, cluster *client.Client, progress func(done, sh
 
 func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.Region) (region, error) {
 	r := region{name: name.Name(), client: cluster.In(name)}
+	status, err := c.checkContact(ctx, r)
+	if err != nil {
+		return r, err
+	}
+	c.shards = int(status.ShardCount)
+	r.snapshots, err = snapshot.NewReader(ctx, r.client)
+	return r, err
+}
+
+// checkContact asks a region for its status, and notes in the report if that says that the regions are apart.
+func (c *comparison) checkContact(ctx context.Context, r region) (*pb.StatusResponse, error) {
 	status, err := r.client.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
-		return r, fmt.Errorf("%s: %w", r.name, err)
+		return nil, fmt.Errorf("%s: %w", r.name, err)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	switch {
 	case !status.Link.GetUp():
 		c.report.Apart = "the link is down"
@@ -93,9 +106,13 @@ func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.R
 	case status.Link.GetLagSeconds() > greatestLag:
 		c.report.Apart = r.name + " is catching up"
 	}
-	c.shards = int(status.ShardCount)
-	r.snapshots, err = snapshot.NewReader(ctx, r.client)
-	return r, err
+	return status, nil
+}
+
+func (c *comparison) apart() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.report.Apart != ""
 }
 
 // pair is a tenant's digest in each region, or nil where it is unknown.
