@@ -62,7 +62,7 @@ var storeMutants = []mutant{
 	{
 		"store: believe a manifest without its checksum",
 		[]edit{{"engine/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:]) {", "!= binary.LittleEndian.Uint32(b[end:]) && false {"}},
-		storeFaults,
+		catcher{"internal/core/engine/segments", "TestDamageToAnyByteOfAManifestIsNoticed"},
 	},
 	{
 		"store: compact a damaged value away",
