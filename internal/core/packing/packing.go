@@ -37,11 +37,14 @@ const LargeBytes = 4 << 10
 // ErrMalformed is returned for bytes that this package did not write.
 var ErrMalformed = errors.New("a packed document or a dictionary is malformed")
 
+// encoders is how many large documents can be packed at once. Each keeps a few megabytes once it has been used.
+const encoders = 4
+
 // Neither constructor can fail with these options.
 var (
 	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(limits.RecordBytes))
+			zstd.WithEncoderConcurrency(encoders), zstd.WithWindowSize(limits.RecordBytes))
 		return e
 	})
 	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {

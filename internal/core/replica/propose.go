@@ -28,20 +28,23 @@ const (
 	kindBranch    = 3 // a nonce
 )
 
-// Propose appends a copy of data to the group's log. An error means that it did not. The state
+// Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state
 // machine recognises its own proposals when it applies them.
-func (g *Group) Propose(data []byte) error {
-	l := g.lead
+func (g *Group) Propose(parts ...[]byte) error {
+	l, size := g.lead, 0
+	for _, part := range parts {
+		size += len(part)
+	}
 	switch {
 	case l == nil || !g.status.Leading || l.successor != nil || !l.branched:
 		return ErrNotLeader
-	case len(data) > proposalBytes:
+	case size > proposalBytes:
 		return ErrTooLarge
 	case l.unapplied > unappliedBytes || g.host.syncer.full():
 		return ErrBusy
 	}
 	// One round's proposals share an entry, and with it all that Raft spends on an entry.
-	if len(l.proposals)+len(data) > applyBytes {
+	if len(l.proposals)+size > applyBytes {
 		g.submitProposals()
 	}
 	before := len(l.proposals)
@@ -49,7 +52,10 @@ func (g *Group) Propose(data []byte) error {
 		l.proposals = append(l.proposals, kindProposals)
 		g.joinRound()
 	}
-	l.proposals = appendBytesField(l.proposals, data)
+	l.proposals = appendNumbers(l.proposals, uint64(size))
+	for _, part := range parts {
+		l.proposals = append(l.proposals, part...)
+	}
 	l.unapplied += len(l.proposals) - before
 	g.wake()
 	return nil
@@ -64,7 +70,7 @@ func (g *Group) submitProposals() {
 	_ = g.node.Propose(l.proposals)
 	g.touch()
 	l.proposals = l.proposals[:0]
-	if cap(l.proposals) > 16<<10 {
+	if cap(l.proposals) > applyBytes {
 		l.proposals = nil
 	}
 }

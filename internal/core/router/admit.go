@@ -31,7 +31,8 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, shard.MayRead(request.GetCommit())})
 }
 
-// Admit checks again, since the lease may have lapsed meanwhile.
+// Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
+// has packed the commit.
 func (c *candidate) Admit(pass admission.Pass) {
 	r, j := c.router, c.job
 	if j.GetRequest().Expired(r.m.Now().Sub(j.began)) {
@@ -39,6 +40,9 @@ func (c *candidate) Admit(pass admission.Pass) {
 	}
 	if j.answered() || !r.mayPropose(j, c.shard) {
 		pass.End(false)
+		return
+	}
+	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
 	r.propose(j, c.shard, func(result shard.Result) {

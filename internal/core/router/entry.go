@@ -60,14 +60,17 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	if len(requests) == 0 {
 		return
 	}
-	posted := r.m.Now()
+	posted, arrivals := r.m.Now(), make([]arrival, len(requests))
+	for i, request := range requests {
+		arrivals[i] = r.arrive(request)
+	}
 	r.m.Post(func() {
 		now := r.m.Now()
-		for _, request := range requests {
+		for _, a := range arrivals {
 			if r.intake.enter() {
-				r.begin(actor, request, now.Sub(posted), reply)
+				r.begin(actor, a, now.Sub(posted), reply)
 			} else {
-				r.intake.wait(quota.PayerFor(actor, request), func() { r.begin(actor, request, r.m.Now().Sub(posted), reply) })
+				r.intake.wait(quota.PayerFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
 			}
 		}
 	})
@@ -75,15 +78,20 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 
 // begin starts a client's request that has waited for the loop. Its time runs from here, so one that
 // had waited for a frozen loop would look new.
-func (r *Router) begin(actor string, request *pb.Request, waited time.Duration, reply func(*pb.Response)) {
-	id := request.Id
+func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func(*pb.Response)) {
+	request, id := a.request, a.request.Id
 	answer := func(response *pb.Response) {
 		response.Id = id
 		reply(response)
 	}
-	if request.Writes() && waited >= limits.WriteWait || request.Expired(waited) {
+	switch {
+	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
 		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
-	} else {
+	case a.packed != nil:
+		j := clientJob(r.shardOf(request.Tenant()), actor, request, answer)
+		j.packed = a.packed
+		r.start(j, j.patience())
+	default:
 		r.Do(actor, request, answer)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -38,6 +39,8 @@ type job struct {
 	began, deadline    machine.Instant
 	reply              func(*routerpb.Answer)
 
+	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
+	packed *shard.PackedCommit
 	// farEpoch is the tenant's epoch in the region that forwarded the write.
 	farEpoch uint64
 	// hops counts the attempts in this region, and remoteHops those of a read in the other.
@@ -102,11 +105,15 @@ func (r *Router) askShard(id uint32, request *pb.Request, reply func(*pb.Respons
 }
 
 func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
-	j := &job{
+	j := clientJob(group, actor, request, reply)
+	r.start(j, j.patience())
+}
+
+func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
+	return &job{
 		Question: &routerpb.Question{Actor: actor, Group: group, Body: &routerpb.Question_Request{Request: request}},
 		reply:    func(a *routerpb.Answer) { reply(a.Response) },
 	}
-	r.start(j, j.patience())
 }
 
 func (r *Router) start(j *job, patience time.Duration) {
@@ -180,6 +187,6 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	}
 	a.Floor = j.confirmed
 	reply := j.reply
-	j.Question, j.reply, j.fallback = nil, nil, nil // its timer keeps the job for a while
+	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // its timer keeps the job for a while
 	reply(a)
 }

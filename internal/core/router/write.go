@@ -160,16 +160,20 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 // propose replicates the job as a command, and calls ended once that is applied or given up.
 func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	j.out = true
-	s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), func(result shard.Result) {
+	done := func(result shard.Result) {
 		ended(result)
 		r.applied(j, s, result)
-	})
+	}
+	if j.packed != nil {
+		s.ProposeCommit(j.packed, done)
+	} else {
+		s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), done)
+	}
 }
 
+// command returns that of any job but a commit.
 func command(j *job, otherDeposed bool) *shardpb.Command {
 	switch body := j.GetRequest().GetBody().(type) {
-	case *pb.Request_Commit:
-		return &shardpb.Command{Body: &shardpb.Command_Commit{Commit: body.Commit}}
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}

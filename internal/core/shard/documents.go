@@ -33,19 +33,6 @@ func (ds *dictionaries) all() []*packing.Dictionary {
 	return nil
 }
 
-// pack returns a commit as a command. The request is left as it is, since it may yet go elsewhere.
-func (s *Shard) pack(r *pb.CommitRequest) (packed *pb.CommitRequest) {
-	d, _ := s.source(s.group.Store()).dictionary(packing.ID(s.state.Dictionary)) // without one, documents stay plain
-	packed = &pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
-	ops := make([]pb.Op, len(r.Ops))
-	for i, op := range r.Ops {
-		ops[i] = pb.Op{Key: op.Key, Value: packing.Pack(d, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
-		packed.Ops[i] = &ops[i]
-		s.sample(op.Value, d)
-	}
-	return packed
-}
-
 // dictionary returns nil for an ID of zero.
 func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 	if id == 0 {

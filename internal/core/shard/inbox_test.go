@@ -54,7 +54,12 @@ func startLone(t *testing.T, region pb.Region) *lone {
 
 func (l *lone) do(c *shardpb.Command) (response *pb.Response) {
 	done := false
-	l.Propose(c, func(r Result) { response, done = r.Response, true })
+	applied := func(r Result) { response, done = r.Response, true }
+	if commit := c.GetCommit(); commit != nil {
+		l.ProposeCommit(l.Pack(commit), applied)
+	} else {
+		l.Propose(c, applied)
+	}
 	if !l.world.RunUntil(time.Second, func() bool { return done }) {
 		l.t.Fatalf("%v was never applied", c)
 	}

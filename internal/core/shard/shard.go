@@ -130,18 +130,18 @@ func (s *Shard) Owner(tenant string) (pb.Region, uint64) {
 }
 
 // Propose replicates a command and calls done once with what came of it.
-func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
+func (s *Shard) Propose(c *shardpb.Command, done func(Result)) { s.propose(c, nil, done) }
+
+// propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
+func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.requests.Add(1)
 	s.lastProposal++
-	if commit := c.GetCommit(); commit != nil {
-		c = &shardpb.Command{Body: &shardpb.Command_Commit{Commit: s.pack(commit)}, Fingerprint: fingerprint(commit.Ops)}
-	}
 	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
 	c.Delivery, s.delivery = s.delivery, nil
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
 	}
-	if err := s.group.Propose(codec.Encode(c)); err != nil {
+	if err := s.group.Propose(codec.Encode(c), rest); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}

@@ -19,7 +19,7 @@ func (l *lone) putAll(n int, op func(i int) (key, document string)) {
 	for i := range n {
 		key, document := op(i)
 		commit := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: key, Value: []byte(document)}}}
-		l.Propose(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}}, func(r Result) {
+		l.ProposeCommit(l.Pack(commit), func(r Result) {
 			if applied++; r.Response.GetError() != nil {
 				l.t.Fatal(r.Response)
 			}

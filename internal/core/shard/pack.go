@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// PackedCommit is a client's commit as an encoded command, with its documents compressed. Making one is a third
+// of what a leader spends on a write, and depends on nothing that the loop decides.
+type PackedCommit struct {
+	request    *pb.CommitRequest
+	dictionary *packing.Dictionary
+	encoded    []byte
+}
+
+// Pack leaves the request as it is, since it may yet go to another node. Safe from any goroutine.
+//
+// The result may be proposed at any later time. If a re-seed has taken its dictionary away by then, every
+// replica finds that out as it applies the commit, and refuses it.
+func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
+	p := &PackedCommit{request: r, dictionary: s.currentDictionary()}
+	packed := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
+	ops := make([]pb.Op, len(r.Ops))
+	for i, op := range r.Ops {
+		ops[i] = pb.Op{Key: op.Key, Value: packing.Pack(p.dictionary, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		packed.Ops[i] = &ops[i]
+	}
+	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &packed}, Fingerprint: fingerprint(r.Ops)})
+	return p
+}
+
+// currentDictionary returns nil if the shard has none, or cannot read it. Documents then stay plain.
+func (s *Shard) currentDictionary() *packing.Dictionary {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	v := s.behind.Load()
+	if !v.ready {
+		return nil
+	}
+	src := source{keys: v.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
+	d, _ := src.dictionary(v.dictionary)
+	return d
+}
+
+// Takes reports whether this replica would propose a write to the tenant, as of a moment ago. It is only a hint
+// of whether packing is worth the work. Safe from any goroutine.
+func (s *Shard) Takes(tenant string) bool {
+	if !s.behind.Load().leading {
+		return false
+	}
+	t := s.tenants.find(tenant)
+	return t != nil && t.behind.Load().owner == s.region
+}
+
+// ProposeCommit is Propose for a client's commit.
+func (s *Shard) ProposeCommit(p *PackedCommit, done func(Result)) {
+	for _, op := range p.request.Ops {
+		s.sample(op.Value, p.dictionary)
+	}
+	s.propose(&shardpb.Command{}, p.encoded, done)
+}
