@@ -19,7 +19,7 @@ import (
 const (
 	mostWaitingRecords = 1024
 	mostWaitingBytes   = 1 << 20
-	// preloadRun is how many undos have their records read together, ahead of need.
+	// preloadRun is the fewest records that are read together, ahead of need.
 	preloadRun = 64
 	// So few records cannot be too much to overwrite, whatever their size.
 	mostUnread = limits.OverwrittenBytes / limits.RecordBytes
@@ -42,11 +42,12 @@ type waiting struct {
 	undos          []waitingUndo
 	records, bytes int
 	preloaded      int // of the undos
+	sincePreload   int // records
 	preloading     bool
 }
 
 func (w *waiting) push(u waitingUndo) {
-	w.undos = append(w.undos, u)
+	w.undos, w.sincePreload = append(w.undos, u), w.sincePreload+len(u.before)
 	w.count(u, 1)
 }
 
@@ -66,7 +67,8 @@ func (w *waiting) count(u waitingUndo, sign int) {
 // overwritten returns the records that the operations would replace. If the write is blind, only those
 // that a condition needs are sure to have been read.
 func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before, *pb.Error) {
-	blind = blind && len(ops) <= mostUnread
+	// A commit that could be over the limit must read them all, since every replica has to refuse it or none.
+	blind = blind && uint64(len(ops))*c.tenants.current(tenant).largest <= limits.OverwrittenBytes
 	records, size := make([]before, len(ops)), 0
 	for i, op := range ops {
 		if blind && op.IfMatch == "" && !op.IfAbsent {
@@ -111,7 +113,7 @@ func (c *change) keepUndo(u waitingUndo) {
 // undos wait only then, and the oldest will soon need their records.
 func (s *Shard) preloadUndos() {
 	w := &s.waiting
-	if w.preloading || w.records < mostWaitingRecords/2 || len(w.undos)-w.preloaded < preloadRun {
+	if w.preloading || w.records < mostWaitingRecords/2 || w.sincePreload < preloadRun {
 		return
 	}
 	var keys [][]byte
@@ -122,7 +124,7 @@ func (s *Shard) preloadUndos() {
 			}
 		}
 	}
-	w.preloaded, w.preloading = len(w.undos), true
+	w.preloaded, w.sincePreload, w.preloading = len(w.undos), 0, true
 	preload := s.group.Store().Preload(keys)
 	s.m.Go(func() { s.look(func(*reading) { preload() }) }, func() { w.preloading = false })
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -74,15 +75,16 @@ func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
 }
 
 func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	t := c.edit(e.Tenant)
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
+			t.largest = max(t.largest, uint64(packing.Size(op.Value)))
 			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
 	c.keepTombstones(e)
-	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	if e.IdempotencyKey != "" {
 		c.keepReceipt(e.Tenant, receiptKey(e), receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})

@@ -24,13 +24,16 @@ type row struct {
 	// Its last write, or its creation.
 	lastOrigin pb.Region
 	lastOffset uint64
+	// largest is the size of the largest document that was ever written to it here. An undo does not lower it,
+	// so the regions may differ in it. It only ever spares reads (before.go).
+	largest uint64
 }
 
 func (r *row) exists() bool { return r.epoch != 0 }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
-	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts} {
+	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return b
@@ -40,7 +43,7 @@ func parseRow(b []byte) *row {
 	r := &row{}
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts)
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &r.largest)
 	}
 	return r
 }
