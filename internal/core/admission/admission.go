@@ -2,15 +2,16 @@
 //
 // Whatever has been proposed is first come, first served, on three machines, and shares their loops
 // and syncs with pulses and leases. So work waits here instead, where it can still be put in a fair
-// order, or refused. There are four lanes, each with a window of what it may have under way:
+// order, or refused. There are five lanes, each with a window of what it may have under way:
 //
 //   - Clients' writes, within each tenant's allowance. Credentials take turns, and within each its tenants (writes.go).
-//   - What a tenant sends beyond its allowance.
+//   - The small writes that a tenant sends beyond its allowance.
+//   - Bulk commits, each of which is more than an allowance.
 //   - What the other region's clients are writing now.
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
-// The second and the last use spare capacity. The second has a pace, which follows the latency of the
-// first (comfort.go). The last has a share of every round of Raft (share.go).
+// The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
+// the latency of the first (comfort.go). The last has a share of every round of Raft (share.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
@@ -80,7 +81,8 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[string]*tenant{}, waitingBy: map[quota.Payer]int{}, probations: map[string]*probation{}, excess: c.pacedLane()}
+	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]int{}, probations: map[string]*probation{}, excess: c.pacedLane()}
+	c.writes.bulk = c.pacedLane()
 	return c
 }
 
@@ -98,10 +100,11 @@ func (c *Control) finish(cost Cost) {
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed = 0, now
 
-	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line) == 0, conditions.Cut)
+	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line)+len(c.writes.bulk.line) == 0, conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained
 	if c.strained {
 		factor = hardestBrake
 	}
 	c.writes.excess.adjust(factor, elapsed)
+	c.writes.bulk.adjust(factor, elapsed)
 }

@@ -324,3 +324,26 @@ func TestACredentialThatFloodsManyTenantsHasNoOtherShed(t *testing.T) {
 		t.Errorf("%d of the neighbour's writes were shed; of the flood's, %d were shed and %d served a second", neighbour.shed, flood.shed, flood.served())
 	}
 }
+
+func TestAnImportHoldsUpNoSmallWriteOfItsOwnTenant(t *testing.T) {
+	n := newNode()
+	buyers := n.offer("t", 4, capacity/10, 1)
+	n.settle(buyers)
+	usual := buyers.p99()
+	n.offer("t", 4, 2*capacity/100, 100)
+	if n.settle(buyers); buyers.shed > 0 || buyers.p99() > 2*usual {
+		t.Errorf("their p99 went from %v to %v, and %d were shed", usual, buyers.p99(), buyers.shed)
+	}
+}
+
+func TestAModestImportIsNotBlamedForWhatItDidNotDo(t *testing.T) {
+	n := newNode()
+	n.perUnit = 5 * time.Microsecond
+	n.offer("t", 1000, 2000, 1)
+	n.settle()
+	n.roundTrip *= 3
+	imports := n.offer("importer", 12, 30, 270)
+	if n.settle(imports); imports.shed > 0 || imports.p99() > 4*n.roundTrip {
+		t.Errorf("its p99 was %v, and %d were shed", imports.p99(), imports.shed)
+	}
+}

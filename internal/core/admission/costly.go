@@ -19,7 +19,8 @@ const (
 	probationTime      = 30 * time.Second
 	probationAllowance = 24
 	// The first costly writes come before any has been paid for. A window of them once held a leader's loop for
-	// so long that it lost its followers. So no tenant's writes under way may be able to read more than this.
+	// so long that it lost its followers. So the writes under way from each of a tenant's two queues may be able to
+	// read no more than this.
 	mostMayRead = 2 * limits.OverwrittenBytes
 )
 

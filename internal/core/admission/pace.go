@@ -11,7 +11,7 @@ const (
 	burst = 10 * time.Millisecond
 )
 
-// pacedLane is the lane of what tenants send beyond their allowances. Its pace follows the comfort of the others.
+// pacedLane is a lane of what tenants send beyond their allowances. Its pace follows the comfort of the others.
 type pacedLane struct {
 	Lane
 	pace  float64

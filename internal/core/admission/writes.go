@@ -3,6 +3,7 @@ package admission
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
@@ -18,6 +19,9 @@ const (
 	// what a flood can take of a fast machine, and the window what it can take of a slow one.
 	assuredPace   = 16_000
 	assuredWindow = 256
+	// Bulk commits are assured this share of the time that the node has for applying. Comfort alone cannot tell
+	// an import that hurts from one that merely runs while something else does, and would starve both.
+	assuredBulkShare = 1.0 / 8
 	// A write waits for up to patience, which rides out a stall or the burst after a takeover. But waiting
 	// does not cure an overload, and then a write waits for shortPatience.
 	patience      = quota.BurstPatience
@@ -50,12 +54,13 @@ type Pass struct {
 // the node's payers may hold.
 type writes struct {
 	control *Control
-	tenants map[string]*tenant // with anything waiting or under way
+	tenants map[queueName]*tenant // with anything waiting or under way
 	// line has those whose next write fits their allowance. Credentials take turns in it, or one that named
 	// 4,000 tenants would put 4,000 writes in front of each of the others'.
 	line   quota.Queue[*tenant]
 	flying Cost
-	excess *pacedLane // for the other tenants
+	// For the other tenants: one lane for small writes, and one for bulk commits.
+	excess, bulk *pacedLane
 
 	probations map[string]*probation // of the tenants that have lately made costly writes
 
@@ -66,8 +71,26 @@ type writes struct {
 	sweeping  bool
 }
 
+// queueName keeps a tenant's bulk commits, which are each more than its allowance, apart from its other writes.
+// Otherwise its buyers would wait for as long as its import is held back.
+type queueName struct {
+	name string
+	bulk bool
+}
+
+func (q queueName) compare(other queueName) int {
+	if q.name == other.name && q.bulk != other.bulk {
+		if q.bulk {
+			return 1
+		}
+		return -1
+	}
+	return strings.Compare(q.name, other.name)
+}
+
+// tenant is one of a tenant's two queues.
 type tenant struct {
-	name             string
+	queueName
 	waiting          []waiter
 	allowed, excess  Cost // under way
 	mayRead          int  // by the writes under way
@@ -84,13 +107,13 @@ type waiter struct {
 // Write admits or sheds a tenant's write under a credential, by its deadline and perhaps at once.
 func (c *Control) Write(credential, name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
-	c.wrote = c.m.Now()
-	t := w.tenants[name]
+	now, queue := c.m.Now(), queueName{name, cost > allowance}
+	c.wrote = now
+	t := w.tenants[queue]
 	if t == nil {
-		t = &tenant{name: name}
-		w.tenants[name] = t
+		t = &tenant{queueName: queue}
+		w.tenants[queue] = t
 	}
-	now := c.m.Now()
 	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
 	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
@@ -109,7 +132,7 @@ func (p Pass) End(committed bool) {
 	t.mayRead -= p.mayRead
 	if p.excess {
 		t.excess -= p.cost
-		w.excess.End(p.cost)
+		w.excessLane(t).End(p.cost)
 	} else {
 		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
 		if committed && p.asked != 0 {
@@ -139,8 +162,8 @@ func (w *writes) take(t *tenant) waiter {
 func (w *writes) place(t *tenant) {
 	switch {
 	case len(t.waiting) == 0:
-		if t.allowed+t.excess == 0 && w.tenants[t.name] == t {
-			delete(w.tenants, t.name)
+		if t.allowed+t.excess == 0 && w.tenants[t.queueName] == t {
+			delete(w.tenants, t.queueName)
 		}
 	case !w.ready(t):
 	case t.fits():
@@ -150,7 +173,7 @@ func (w *writes) place(t *tenant) {
 		}
 	case !t.inExcess:
 		t.inExcess = true
-		w.excess.Await(func() { w.serveExcess(t) })
+		w.excessLane(t).Await(func() { w.serveExcess(t) })
 	}
 }
 
@@ -194,19 +217,30 @@ func (w *writes) serveExcess(t *tenant) {
 	if w.ready(t) && !t.fits() {
 		next := w.take(t)
 		t.excess, t.mayRead = t.excess+next.cost, t.mayRead+next.MayRead()
-		w.excess.beginAt(w.excessPace(next.cost), next.cost)
+		w.excessLane(t).beginAt(w.excessPace(t), next.cost)
 		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true})
 	}
 	w.place(t)
 	w.serve()
 }
 
-// excessPace assures nothing to a bulk commit, which holds the loop for longer than a write should take.
-func (w *writes) excessPace(cost Cost) float64 {
-	if cost > allowance || w.excess.flying >= assuredWindow || w.control.strained {
-		return w.excess.pace
+func (w *writes) excessLane(t *tenant) *pacedLane {
+	if t.bulk {
+		return w.bulk
 	}
-	return max(w.excess.pace, assuredPace)
+	return w.excess
+}
+
+// excessPace is the lane's own pace, or what is assured if that is more.
+func (w *writes) excessPace(t *tenant) float64 {
+	switch lane := w.excessLane(t); {
+	case w.control.strained || !t.bulk && lane.flying >= assuredWindow:
+		return lane.pace
+	case t.bulk:
+		return max(lane.pace, min(assuredBulkShare*w.control.speed, restingPace))
+	default:
+		return max(lane.pace, assuredPace)
+	}
 }
 
 // shedLate sheds from the front, so that those who are served have not waited long either.
@@ -232,7 +266,7 @@ func (w *writes) sweepSoon() {
 	w.sweeping = true
 	w.control.m.After(sweepPeriod, func() {
 		waiting := false
-		for _, name := range slices.Sorted(maps.Keys(w.tenants)) {
+		for _, name := range slices.SortedFunc(maps.Keys(w.tenants), queueName.compare) {
 			if t := w.tenants[name]; t != nil {
 				w.shedLate(t)
 				w.place(t)
