@@ -105,16 +105,23 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	return r.err == nil
 }
 
-// sharedDocumentBytes is how much of a response's documents share one buffer. Each time that the buffer grows, the
-// documents so far keep the old one alive, so a page of 4 MiB would hold 20.
-const sharedDocumentBytes = 128 << 10
+// A response's documents share buffers, each twice as large as the last, up to sharedDocumentBytes. A buffer
+// is never grown, since the documents in it would keep the old one alive, and a page of 4 MiB would hold 20.
+const (
+	sharedDocumentBytes = 64 << 10
+	unpackingSlack      = 16 // what the decoder may write past a document's end
+)
 
 // document unpacks one for the response.
 func (r *reading) document(packed []byte) []byte {
-	start := len(r.documents)
-	if start+packing.Size(packed) > sharedDocumentBytes {
+	room := packing.Size(packed) + unpackingSlack
+	if room > sharedDocumentBytes/4 {
 		return r.unpack(packed)
 	}
+	if room > cap(r.documents)-len(r.documents) {
+		r.documents = make([]byte, 0, min(2*max(cap(r.documents), room), sharedDocumentBytes))
+	}
+	start := len(r.documents)
 	r.documents = r.appendUnpacked(r.documents, packed)
 	return r.documents[start:len(r.documents):len(r.documents)]
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
@@ -21,6 +22,7 @@ type pass struct {
 	writes   bool
 	both     bool // a commit that waits for both regions
 	hasToken bool // a get at or after a token
+	long     bool // a list that asks for a long page
 }
 
 // In an overload most answers are refusals, so these are made once. Nothing may change them.
@@ -73,6 +75,7 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, 
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Payer: payerOf(caller, request), Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
+		long: request.GetList().GetLimit() > limits.DefaultPageItems,
 	}
 	refusal := auth.Authorize(caller, request)
 	switch memory := s.memoryOf(&p); {

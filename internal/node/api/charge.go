@@ -71,6 +71,13 @@ func (a *accounts) mayDelegate(p *pass, now machine.Instant) bool {
 	return true
 }
 
+// chargeRead leaves out a long page, which was served apart in any case.
+func (a *accounts) chargeRead(p *pass, took time.Duration, now machine.Instant) {
+	if !p.long {
+		a.reading.Charge(p.held.Payer, took, now)
+	}
+}
+
 // settle charges a payer for what the backend's response shows.
 //
 // A request that is shed frees its memory at once, for the next. So memory alone would let a flood of 3 MiB commits
@@ -78,7 +85,7 @@ func (a *accounts) mayDelegate(p *pass, now machine.Instant) bool {
 func (a *accounts) settle(p *pass, response answer, now machine.Instant) {
 	switch refusal := response.GetError(); {
 	case response.size >= bulkyAnswer:
-		a.reading.Charge(p.held.Payer, time.Duration(response.size)*bulkyByteTime, now)
+		a.chargeRead(p, time.Duration(response.size)*bulkyByteTime, now)
 		a.bulky.Charge(p.held.Payer, time.Duration(response.size)*bulkyByteTime, now)
 	case refusal.GetCode() == pb.Code_CODE_OVERLOADED && refusal != errNoTime && refusal != errNoMemory: // those are the lanes' own
 		a.delegated(p).Charge(p.held.Payer, shedTime+time.Duration(p.held.Bytes)*shedByteTime, now)

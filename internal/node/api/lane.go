@@ -23,6 +23,9 @@ const (
 // In the ordinary lane credentials take turns, and a batch stays whole: one packet in, one packet out. But one
 // batch can have a thousand tenants' gets behind one tenant's pages of 4 MiB. So each read is timed, and those of
 // a tenant that is overdrawn are moved to the heavy lane, which has fewer workers than the node has processors.
+//
+// A list that asks for a long page goes there at once, since even the first would hold up its batch for milliseconds.
+// Its tenant is not charged for it, or one report would send that tenant's gets to wait behind everybody's pages.
 type lane struct {
 	server *Server
 	// heavier is where an overdrawn tenant's reads go. It is nil for the heavy lane.
@@ -176,7 +179,7 @@ func (l *lane) serve(t task, shed bool, now, until machine.Instant) ([]pass, mac
 				} else {
 					p.request = nil
 					more, now = read(request), l.server.now()
-					l.server.time.reading.Charge(p.held.Payer, now.Sub(began), now)
+					l.server.time.chargeRead(p, now.Sub(began), now)
 				}
 			}
 		}, t.reply)
@@ -191,7 +194,7 @@ func (l *lane) divert(b *batch, one []pass, now machine.Instant) bool {
 	switch {
 	case request.Expired(now.Sub(b.arrived)):
 		b.refuse(one, errGone)
-	case l.heavier != nil && s.time.reading.Overdraft(payer, now) > 0:
+	case l.heavier != nil && (one[0].long || s.time.reading.Overdraft(payer, now) > 0):
 		l.heavier.add(payer, task{batch: b, passes: one}, false)
 	case l.heavier == nil && s.time.bulky.Overdraft(payer, now) > 0 && !s.memory.Fits(quota.Holding{Payer: payer, Bytes: b.copies * largestAnswer(request)}):
 		b.refuse(one, errNoMemory) // rather than make an answer that there may be no room for

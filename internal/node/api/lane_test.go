@@ -127,3 +127,23 @@ func TestASmallReadIsNotRefusedForWantOfRoomForALargeOne(t *testing.T) {
 		t.Errorf("got %v", answer)
 	}
 }
+
+func TestALongPageHoldsUpNoGetOfItsOwnTenant(t *testing.T) {
+	lists, release := atomic.Int64{}, make(chan struct{})
+	defer close(release)
+	s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+		if request.GetList() == nil {
+			return record([]byte("1"))
+		}
+		if lists.Add(1) > 1 {
+			<-release
+		}
+		return record(make([]byte, limits.RecordBytes))
+	}))
+	list := &pb.Request{Id: 1, Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Limit: limits.PageItems}}}
+	must(exchangeOn(t, s, adminToken, list).Recv()) // enough to be overdrawn, were it charged
+	stream := exchangeOn(t, s, adminToken, list, get(2, "acme"))
+	if answers := must(stream.Recv()).Responses; len(answers) != 1 || answers[0].Id != 2 {
+		t.Errorf("it was answered %v", answers)
+	}
+}
