@@ -131,6 +131,11 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{
+		"forget how large a tenant's records are",
+		[]edit{{"shard/commit.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
+		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
+	},
+	{
 		"merge a stranded write",
 		[]edit{
 			{"shard/rejoin.go", "c.retract(e)", ""},
