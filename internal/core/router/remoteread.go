@@ -22,14 +22,18 @@ const (
 	// mostRemoteWeight bounds what a node has out on the link: 100,000 gets a second, at a round trip of 80 ms.
 	mostRemoteWeight = 8192
 	listWeight       = 8
+	// mostSeeking bounds the reads that wait for one group's floor.
+	mostSeeking = mostRemoteWeight
 )
 
 type remoteReads struct {
 	line *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 	// floors is like Router.floors, for the other region's groups.
 	floors []uint64
-	weight int // of the reads that are out
-	turn   int
+	// seeking has a key for each group whose floor a read is out for, and the reads that wait for that one.
+	seeking map[uint32][]*job
+	weight  int // of the reads that are out
+	turn    int
 }
 
 // remoteWeight returns zero for a request that is about this region, and so is never passed on.
@@ -50,7 +54,44 @@ func remoteWeight(request *pb.Request) int {
 // A restarted node never shows less than it did, and a follower over there may be behind what this node
 // once showed. So, as within the region, a process's first read of a shard is a quorum read, which sets
 // a floor for the rest.
+//
+// Only one read at a time goes for that floor. If all did, a returning region's whole load would fall on the
+// other's leaders. Their answers would then come too late to count, so no floor would be set and it would never end.
 func (r *Router) passRemote(j *job, why *pb.Response) bool {
+	if j.source != client || j.remoteHops > 0 || r.remote.floors[j.Group] != 0 {
+		return r.askRemote(j, why, func(*routerpb.Answer) {})
+	}
+	group := j.Group
+	if waiting, seeking := r.remote.seeking[group]; seeking {
+		if len(waiting) >= mostSeeking || remoteWeight(j.GetRequest()) == 0 {
+			return false
+		}
+		j.fallback, r.remote.seeking[group] = why, append(waiting, j)
+		return true
+	}
+	asked := r.askRemote(j, why, func(a *routerpb.Answer) { r.soughtFloor(group, a) })
+	if asked {
+		r.remote.seeking[group] = nil
+	}
+	return asked
+}
+
+// soughtFloor lets go the reads that waited for a floor. If there still is none, one of them goes for it.
+func (r *Router) soughtFloor(group uint32, a *routerpb.Answer) {
+	waiting := r.remote.seeking[group]
+	delete(r.remote.seeking, group)
+	for _, j := range waiting {
+		switch {
+		case j.answered():
+		case a.GetNotOwner() && r.askRemote(j, j.fallback, func(*routerpb.Answer) {}): // the leader keeps up, and may refuse each
+		case !r.passRemote(j, j.fallback):
+			r.advance(j)
+		}
+	}
+}
+
+// askRemote makes one attempt, if it may, and calls ended after that has been dealt with.
+func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
 	weight := remoteWeight(j.GetRequest())
 	if weight == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || r.remote.weight+weight > mostRemoteWeight {
 		return false
@@ -78,6 +119,7 @@ func (r *Router) passRemote(j *job, why *pb.Response) bool {
 	r.remote.line.Ask(to, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
 		r.remote.weight -= weight
 		r.passedRemote(j, a)
+		ended(a)
 	})
 	return true
 }

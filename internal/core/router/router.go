@@ -84,7 +84,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
-	r.remote = remoteReads{line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
+	r.remote = remoteReads{seeking: map[uint32][]*job{}, line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
 	machine.Every(m, advicePeriod, r.reviewAdvice)
 	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
 	return r
