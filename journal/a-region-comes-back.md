@@ -61,4 +61,8 @@ Other clusters ran on the machine's other cores, and on the same disk. The aims 
 others had 17 to 44, and we did not find out whether the neighbours or the code between the commits made it so. In the 20 s after the death up to 0.016% were missed, all of them token reads that were
 refused as `not_caught_up`, presumably for writes that had not left East.
 
+**Tried, and not kept:** holding the returning region to its share, where it now takes its whole window. In two runs of each, side by side on a busy host, write p99 after the return was 684 and 705 ms against
+1,065 and 1,597, and 0 and 0.026% were missed against 0 and 0.084%. But lag was normal only after 33 and 34 s, against 16 and 18. It did not meet the aims either, and on separate machines, where the
+returning region takes none of the survivor's cores, we expect it to cost more than it gives.
+
 A node with 1.4 GB was rebuilt in 30 and 41 s, under load and on one core. That path is unchanged; at that rate the full size's 4.3 GB would take 90 to 130 s, which was not measured.
