@@ -66,7 +66,9 @@ func (rd *read) series() results.Series {
 
 func (rd *read) answered(result client.Result) {
 	defer rd.run.unanswered.Add(-1)
-	if result.Attempts == 1 {
+	// A read that went around a dead machine is still its own region's. One that the client sent
+	// straight to the other region, or that ended there in a refusal, is that region's.
+	if result.Attempts == 1 || result.Err.GetCode().Passing() {
 		rd.region = rd.answeredIn(result)
 	}
 	switch refusal := result.Err; {
