@@ -47,13 +47,26 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | revive a lapsed lease between two sites | lease: `TestBetweenTwoSitesAFrozenRegionComesBackFenced` |  |
 | P2 | take over without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | A real bug, seed 14696 |
 | P2 | call a write stranded without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | The same |
-| P2 | use a doubt that the other region has not reserved | core: `TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover` | A real bug |
+| P2 | use a doubt that the other region has not agreed | core: `TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover` | A real bug |
 | P2 | take over below a doubt that the other region may be using | core: `TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved` | new |
 | P2 | trust a vouch to rule out a forgotten takeover | core: `TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch` | A real bug |
 | P2 | raise a tenant twice for one doubt | core: `TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay` | A real bug |
 | P2 | take a restored tenant's first epoch for a raise | core: `TestATenantThatBeganAtAHighEpochIsRaisedToo` | new |
 | P2 | ignore the epoch that a write asks for | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P2 | judge the owner only before proposing | core: `TestWritesInFlightBehindAMoveGoToTheNewOwner` | new |
+| P2 | let a short lease hide a long one | lease: `TestAShortLeaseDoesNotHideALongOne` |  |
+| P2 | let a short lease hide a long one at the witness | witness: `TestItWaitsOutTheLongestLeaseThatMayBeHeld` |  |
+| P2 | wait out a lease of the survivor's own length | lease: `TestATakeoverWaitsOutTheOtherRegionsLength` |  |
+| P2 | take the witness's lease after having been down | lease: `TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover` |  |
+| P2 | let a vouch stand in for the witness | lease: `TestAVouchDoesNotStandInForAWitnessThatMayYetVote` |  |
+| P2 | concede to a rival while leases linger | lease: `TestARivalThatWinsWaitsForTheLosersLeaseToRunOut` |  |
+| P2 | leave no more terms out for having been down | lease: `TestOfTwoTrueRivalsTheLaterWins` |  |
+| P2 | trust that no takeover was forgotten | core: `TestNoEpochFallsThoughATakeoverIsForgotten` |  |
+| P2 | take over with a doubt that the other region may not have recorded | core: `TestNoEpochFallsThoughAVouchCutsAnAgreementShort` |  |
+| P2 | leave a shared doubt out of the later rival's takeover | core: `TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort` |  |
+| P2 | put a doubt that is only shared in the earlier rival's takeover | core: `TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort` |  |
+| P2 | leave a tenant that was on its way unraised | core: `TestATenantThatArrivesAfterTheRaiseIsRaisedToo` |  |
+| P2 | let a forgotten takeover win when its disks come back | core: `TestAForgottenTakeoverThatComesBackGivesWay` |  |
 | P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |
 | P3 | take a batch of another term | shard: `TestATakeoverClosesTheInboxToWhatWasOnItsWay` | new |
 | P3 | forget idempotency keys across the link | core: `TestACutRefusesFarWritesAndReportsLag` |  |
@@ -62,6 +75,10 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
 | P1 | take any disk with the right name for current | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
 | P1 | arm the watermark before catching up | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
+| P1 | salvage the writes of two takeovers as one branch | shard: `TestASalvageKeepsTwoBranchesApart` |  |
+| P1 | re-seed the only copy of the writes that empty disks once made | core: `TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites` |  |
+| P1 | keep the floor of a voter that was vouched to be gone | replica: `TestVouchingGoesOnWithoutAVoterThatReportedAndDied` |  |
+| P1 | trust credentials through a short freeze | core: `TestAFreezeShorterThanTrustHidesNoRevocation` |  |
 | P4 | give a tenant up without a round trip | core: `TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut` | new |
 | P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
 | P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
@@ -71,6 +88,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P4 | order a large far write after a pause | core: `TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied` | later; its first pause outlasted the stored body |
 | P4 | wait out a cut with a large far write | core: `TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate` | new |
 | P4 | go on leading a shard that is stalled | core: `TestAShardThatStaysStalledTriesOtherLeaders` | new |
+| P4 | take a slow link for a lost batch | core: `TestABacklogCrossesASlowLinkOnce` |  |
 | P6 | give a learner entries that are not committed | replica: `TestASmallGroupSurvivesAPowerLossWhileItGrows` | new |
 | P6 | follow a leader whose entries do not arrive | core: `TestALeaderWhoseEntriesDoNotArriveIsReplaced` | new |
 | P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
@@ -79,6 +97,15 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P6 | pass a first read on to any follower | core: `TestAReadThatIsPassedOnShowsNoLessThanBefore` | later |
 | P6 | refuse reads while catching up, and look again at a fixed pause | the simulator, under load | later |
 | P6 | serve after a restart, unconfirmed | core: `TestARegionThatRestartsDuringACutAnswersNothing` | new |
+| P6 | answer the read of a region that has taken this one over | core: `TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition` |  |
+| P6 | pass a read on from a replica that is not ready | core: `TestNoReadIsPassedToARegionThatHasNotHeardOfItsDeposition` |  |
+| P6 | answer the read of a region that has not accepted the takeover | core: `TestAReadIsPassedToASurvivorOnceItsTakeoverIsAccepted` |  |
+| P6 | give a stranded write a token of no key | the simulator, in its first 20 seeds |  |
+| P6 | call a token invalid whose key was lost | core: `TestATokenWhoseKeyWasLostIsLostAndNotInvalid` |  |
+| P6 | trust credentials again without asking the other region | core: `TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile` |  |
+| P6 | trust the credentials on old disks in a cut | core: `TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor` |  |
+| P6 | acknowledge a revocation that a node lacks | the simulator, in its first 20 seeds |  |
+| P1, P6 | [fourteen in the store's files](../test/mutants/store_test.go): missing syncs, ignored errors and checksums | segments: `TestFaults`, and `TestDamageToAnyByteOfAManifestIsNoticed` | The second came later, when random damage no longer caught an unchecked manifest |
 
 ## What the tests missed
 
