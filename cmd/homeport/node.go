@@ -37,8 +37,6 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.StringVar(&c.Zone, "zone", "", "its rack or availability zone; a shard's copies go to different ones")
 	flags.StringVar(&c.Data, "data", "", "its data folder")
 	flags.Var(&c.Memory, "memory", "its memory budget, at least 256MiB; by default half of the machine's, up to 8GiB")
-	flags.StringVar(&c.Store, "store", "", "the storage engine, while several are being compared")
-	flags.Lookup("store").Hidden = true
 	flags.IntVar(&c.Shards, "shards", limits.DefaultShards, "the cluster's shards, up to 4,096; the same on every node, for ever")
 	flags.StringSliceVar(&c.Founders, "founders", nil,
 		"the nodes that this region is created with, as NAME=PEER-ADDRESS; the same on all its nodes")

@@ -13,7 +13,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/admission"
 	"tidewell.dev/homeport/internal/core/directory"
-	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/failover"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
@@ -35,7 +34,6 @@ const (
 type Config struct {
 	FS          vfs.FS
 	Dir         string
-	OpenEngine  engine.Opener
 	NewJob      func() (rest func())
 	Cluster     string
 	MemoryBytes int64
@@ -90,7 +88,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
-		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, OpenEngine: c.OpenEngine, NewJob: c.NewJob,
+		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, NewJob: c.NewJob,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -47,7 +47,6 @@ type Config struct {
 	GRPC   string
 	Data   string
 	Memory memory.Bytes
-	Store  string
 
 	Shards   int
 	Founders []string
@@ -101,7 +100,6 @@ func (c Config) check() error {
 	p.note("grpc", c.checkListener(c.GRPC, c.clientTLS()))
 	p.unless(c.Data != "", "data", "name a folder")
 	p.unless(c.Memory >= memory.LeastBudget, "memory", "%v is less than %v", c.Memory, memory.LeastBudget)
-	p.unless(c.Store == "" || engines[c.Store] != nil, "store", "%q is no engine", c.Store)
 	p.unless(c.Shards >= 1 && c.Shards <= limits.Shards, "shards", "%d is not from 1 to %d", c.Shards, limits.Shards)
 	p.note("founders", c.checkFounders())
 	p.unless(len(c.Far) > 0, "far", "give the peer addresses of a few nodes of the other region")

@@ -112,14 +112,9 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	if err != nil {
 		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
 	}
-	store, cache := memory.Store(c.Memory), memory.Cache(c.Memory)
-	if c.Store == "bolt" {
-		store, cache = (store+cache)*3/2, 0 // its mappings are its cache, and are no part of the heap
-	}
-	files := pace.New(direct.New(pagecache.New(vfs.Default)), n.debt)
 	return core.Start(p, core.Config{
-		FS: files, NewJob: files.NewJob, Dir: c.Data, Watermark: watermark, OpenEngine: engines[c.Store],
-		MemoryBytes: int64(store), CacheBytes: int64(cache), PassedBytes: int(memory.Callers(c.Memory)),
+		FS: direct.New(pagecache.New(vfs.Default)), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
+		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),

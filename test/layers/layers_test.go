@@ -23,7 +23,7 @@ var rows = [][]string{
 	{"node/api"},
 	{"node/api/rest"},
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
-	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "system/btree", "core"},
+	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "core"},
 	{"core/router"},
 	{"core/failover", "core/mirror", "core/witness"},
 	{"core/shard"},

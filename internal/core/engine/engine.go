@@ -2,8 +2,8 @@
 // layers of package keyspace, so an engine needs no log and no memtable of its own: it is given
 // changes sorted and in bulk, seconds apart, and Raft's log has whatever it was not given yet.
 //
-// An engine's methods block, and are safe from any goroutine unless they say otherwise. The
-// implementations are in the folders beneath, and enginetest holds each to what is promised here.
+// An engine's methods block, and are safe from any goroutine unless they say otherwise. Package
+// segments is the implementation, and enginetest holds it to what is promised here.
 package engine
 
 import (
@@ -24,8 +24,6 @@ type Config struct {
 	FS vfs.FS
 	// Dir exists, and is the engine's alone.
 	Dir string
-	// ScratchDir exists and is empty. It is on the same disk, and is emptied at every start.
-	ScratchDir string
 	// MemoryBytes is what the engine may keep resident.
 	MemoryBytes int64
 	// UnsavedBytes is about how much all spaces together change before one of them is saved.
@@ -33,8 +31,6 @@ type Config struct {
 	Log          *slog.Logger
 	// Wall, if set, reads the calendar. It may be wrong, and only decides when old files are written anew.
 	Wall func() time.Time
-	// Fail ends the process, for a failure that no caller is waiting to hear of.
-	Fail func(error)
 	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.
 	NewJob func() (rest func())
 }
@@ -52,15 +48,11 @@ type Engine interface {
 	// TakeDamage returns the damage that was found since the last call. It does not block.
 	TakeDamage() []Damage
 	Stats() Stats
+	// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether there may be more.
+	// An engine starts no work of its own. Calls never overlap. After a failure the spaces hold what they did before.
+	Compact() (more bool, err error)
 	// Close comes after every view and iterator is closed, and nothing comes after it.
 	Close() error
-}
-
-// Compactor is an engine that starts no work of its own, and is asked to reclaim room on the disk.
-type Compactor interface {
-	// Compact does a fraction of a second's work, and reports whether there may be more. Calls never overlap.
-	// After a failure the spaces hold what they did before.
-	Compact() (more bool, err error)
 }
 
 // Damage is a file that failed a check. Its spaces' reads may fail until they are replaced.
@@ -76,9 +68,7 @@ type Stats struct {
 	// Debt is how far background work is behind: zero while it keeps up, and StrainedDebt or more
 	// when all that can wait should.
 	Debt int
-	// Busy says that background work is under way.
-	Busy bool
-	// CompactionDue says that the engine is a Compactor, and has work for Compact.
+	// CompactionDue says that there is work for Compact.
 	CompactionDue bool
 	// WrittenBytes counts what was written to files since the engine was opened.
 	WrittenBytes uint64
@@ -146,8 +136,8 @@ type Changes struct {
 	// Pairs yields each changed key once and in order, with nil for the value of one that is deleted.
 	// Save must go through them all, and may do so more than once.
 	Pairs iter.Seq2[[]byte, []byte]
-	// Count is the number of Pairs, and Bytes is about how much memory they take.
-	Count, Bytes int
+	// Bytes is about how much memory the Pairs take.
+	Bytes int
 }
 
 // Builder writes a space's next contents, on one goroutine at a time. It keeps the first error.

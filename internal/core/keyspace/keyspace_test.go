@@ -18,7 +18,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
-	"tidewell.dev/homeport/internal/core/engine/lsm"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // Every key of these tests starts with "ke".
@@ -35,7 +35,7 @@ func must(t testing.TB, err error) {
 }
 
 func openSpace(t testing.TB, fs vfs.FS) *Space {
-	e, err := enginetest.Open(t, lsm.Open, fs, "data")
+	e, err := enginetest.Open(t, segments.Open, fs, "data")
 	must(t, err)
 	t.Cleanup(func() { must(t, e.Close()) })
 	s := NewStore(e, 1<<20, 1).Space(id)

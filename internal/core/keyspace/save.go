@@ -63,7 +63,7 @@ func (s *Space) changes(l *layer, keys []ref) engine.Changes {
 			}
 		}
 	}
-	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Count: len(keys), Bytes: l.committed.size}
+	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Bytes: l.committed.size}
 }
 
 // NewBuilder begins contents for Replace.

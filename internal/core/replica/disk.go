@@ -47,10 +47,7 @@ func (h *Host) openDisk() (copies []storedCopy, err error) {
 // openCopies opens the store and the log.
 func (h *Host) openCopies() ([]storedCopy, error) {
 	f := h.folder
-	if err := f.fs.RemoveAll(f.path(incomingFolder)); err != nil {
-		return nil, err
-	}
-	for _, name := range []string{storeFolder, logFolder, incomingFolder} {
+	for _, name := range []string{storeFolder, logFolder} {
 		if err := durable.MakeFolder(f.fs, f.path(name)); err != nil {
 			return nil, err
 		}

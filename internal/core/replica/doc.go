@@ -11,7 +11,7 @@
 // # The disk
 //
 // All groups append to one log of our own (logstore.go), and that is all that a write waits for. What
-// is applied stays in memory until a checkpoint takes it to the store, Pebble (checkpoint.go): after a
+// is applied stays in memory until a checkpoint takes it to the store (checkpoint.go): after a
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
 // checkpoints have passed them (retire.go). Snapshots are streamed into tables that replace a copy in
 // one step. A damaged copy is erased, and sent again (erase.go). A write that fails ends the

@@ -14,19 +14,18 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 5
+const diskFormat = 6
 
 // What the data folder holds.
 const (
-	lockFile       = "LOCK"
-	identityFile   = "IDENTITY"
-	reserveFile    = "RESERVE"
-	copiesFolder   = "copies"
-	diskNameFile   = "copies/NAME" // see watermark.go
-	storeFolder    = "copies/store"
-	logFolder      = "copies/log"
-	incomingFolder = "copies/incoming" // snapshots and checkpoints on their way into the store
-	damagedFolder  = "damaged"         // what copiesFolder held when it could not be opened
+	lockFile      = "LOCK"
+	identityFile  = "IDENTITY"
+	reserveFile   = "RESERVE"
+	copiesFolder  = "copies"
+	diskNameFile  = "copies/NAME" // see watermark.go
+	storeFolder   = "copies/store"
+	logFolder     = "copies/log"
+	damagedFolder = "damaged" // what copiesFolder held when it could not be opened
 )
 
 // identity says whose a data folder is.

@@ -24,8 +24,6 @@ type Config struct {
 	Cluster string
 	// Shards is only kept with the folder, so that a node cannot come back with another count.
 	Shards int
-	// OpenEngine, if set, takes the place of the usual engine.
-	OpenEngine engine.Opener
 	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.

@@ -71,7 +71,7 @@ func (h *Host) compact() {
 	h.compacting = true
 	var more bool
 	h.offLoop(func() (err error) {
-		more, err = h.store.Engine().(engine.Compactor).Compact()
+		more, err = h.store.Engine().Compact()
 		return err
 	}, func(err error) {
 		h.compacting = false

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/engine/lsm"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
@@ -12,14 +12,10 @@ import (
 
 // openStore opens what holds every copy's state.
 func openStore(m machine.Machine, f *folder, c Config) (*keyspace.Store, error) {
-	open, unsaved := c.OpenEngine, int64(unsavedShare(c.MemoryBytes))
-	if open == nil {
-		open = lsm.Open
-	}
-	e, err := open(engine.Config{
-		FS: f.fs, Dir: f.path(storeFolder), ScratchDir: f.path(incomingFolder),
-		MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved, NewJob: c.NewJob,
-		Wall: m.Wall, Log: m.Log(), Fail: func(err error) { m.Fail(explain(err, c.Dir)) },
+	unsaved := int64(unsavedShare(c.MemoryBytes))
+	e, err := segments.Open(engine.Config{
+		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
+		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(),
 	})
 	if err != nil {
 		return nil, err

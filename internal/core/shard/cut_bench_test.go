@@ -212,7 +212,6 @@ func (n *node) step() {
 	n.world.Run(stepTime)
 }
 
-// tick also waits for compactions, which in real time would have had ten seconds.
 func (n *node) tick(delivered func(int, *Shard) uint64) {
 	for i, s := range n.shards {
 		if s.Account().Halted {
@@ -221,8 +220,11 @@ func (n *node) tick(delivered func(int, *Shard) uint64) {
 		n.propose(i, s.Tick(&shardpb.Tick{Term: s.Account().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
 	}
 	n.step()
-	for n.store.Engine().Stats().Busy {
-		time.Sleep(10 * time.Millisecond)
+	for more := true; more; { // in real time, compaction would have had ten seconds
+		var err error
+		if more, err = n.store.Engine().Compact(); err != nil {
+			n.b.Fatal(err)
+		}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // keptWorkers is how many goroutines wait for more work once done. A new one must grow its stack to
-// the depth of a call into Pebble, copying it several times on the way.
+// the depth of a call into the store, copying it several times on the way.
 const keptWorkers = 8
 
 // workers runs what would block the loop. A job never waits for a worker.

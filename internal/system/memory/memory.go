@@ -20,7 +20,7 @@ type Bytes uint64
 const (
 	// LeastBudget is the smallest budget that a node can keep to.
 	LeastBudget Bytes = 256 << 20
-	// However small its budget, a node needs programBytes for its own code and what C's allocator wastes,
+	// However small its budget, a node needs programBytes for its own code,
 	// and workingBytes for its shards and for the messages and answers of a re-seed or a catch-up.
 	programBytes = 48 << 20
 	workingBytes = 80 << 20
@@ -51,7 +51,7 @@ func Share(nodes int) Bytes {
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 
-// Store is the part of a budget that goes to Pebble's blocks and to unsaved changes.
+// Store is the part of a budget that goes to the store's index and to unsaved changes.
 func Store(budget Bytes) Bytes { return divisible(budget) / 4 }
 
 // Cache is the part that goes to the most read records. A byte is worth more there than in a block,
@@ -75,11 +75,7 @@ func divisible(budget Bytes) Bytes {
 // which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limit := budget - max(budget/16, programBytes)
-		if storeIsOffHeap {
-			limit -= Store(budget)
-		}
-		debug.SetMemoryLimit(int64(limit))
+		debug.SetMemoryLimit(int64(budget - max(budget/16, programBytes)))
 	}
 	if os.Getenv("GOGC") != "" {
 		return

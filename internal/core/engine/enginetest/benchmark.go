@@ -106,10 +106,9 @@ func (n *node) load() {
 		}
 		for _, s := range n.shards {
 			n.must(s.save(s.puts(records), nil))
-			n.settle(engine.StrainedDebt)
+			n.settle()
 		}
 	}
-	n.settle(0)
 	n.reportCPU("load", began, n.spaces*n.shards[0].size)
 	n.ReportMetric(n.diskMiB(), "loaded-MiB")
 }
@@ -127,22 +126,18 @@ func (n *node) churn() {
 			}
 		}
 		n.must(s.save(pairs, dropped))
-		n.settle(engine.StrainedDebt)
+		n.settle()
 	}
-	n.settle(0)
 	n.reportCPU("write", began, saves*writesPerSave)
 	n.ReportMetric(float64(n.engine.Stats().WrittenBytes-written)/float64(saves*writesPerSave), "B/write")
 	n.ReportMetric(n.diskMiB(), "churned-MiB")
 }
 
-// settle waits while background work goes on and is at least so far behind.
-func (n *node) settle(debt int) {
-	for stats := n.engine.Stats(); stats.Busy && stats.Debt >= debt; stats = n.engine.Stats() {
-		time.Sleep(10 * time.Millisecond)
-	}
+// settle compacts until nothing more is due.
+func (n *node) settle() {
 	for more := n.engine.Stats().CompactionDue; more; {
 		var err error
-		more, err = n.engine.(engine.Compactor).Compact()
+		more, err = n.engine.Compact()
 		n.must(err)
 	}
 }

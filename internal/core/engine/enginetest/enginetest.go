@@ -33,10 +33,10 @@ func Open(t testing.TB, open engine.Opener, fs vfs.FS, dir string) (engine.Engin
 
 func prepare(t testing.TB, fs vfs.FS, dir string) (engine.Config, error) {
 	c := engine.Config{
-		FS: fs, Dir: fs.PathJoin(dir, "store"), ScratchDir: fs.PathJoin(dir, "incoming"),
-		Log: slog.New(slog.DiscardHandler), Fail: func(err error) { t.Errorf("the engine ended the process: %v", err) },
+		FS: fs, Dir: fs.PathJoin(dir, "store"),
+		Log: slog.New(slog.DiscardHandler),
 	}
-	err := errors.Join(fs.RemoveAll(c.ScratchDir), fs.MkdirAll(c.Dir, 0o700), fs.MkdirAll(c.ScratchDir, 0o700))
+	err := fs.MkdirAll(c.Dir, 0o700)
 	for _, name := range []string{dir, fs.PathDir(dir)} {
 		folder, openErr := fs.OpenDir(name)
 		if openErr != nil {

@@ -43,7 +43,7 @@ const mostSteps = 200
 
 func (r *trial) compact() error {
 	for range mostSteps {
-		if more, err := r.engine.(engine.Compactor).Compact(); !more || err != nil {
+		if more, err := r.engine.Compact(); !more || err != nil {
 			return err
 		}
 	}

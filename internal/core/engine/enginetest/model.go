@@ -20,7 +20,7 @@ type Edit struct {
 // Changes sorts the edit for an engine.
 func (e Edit) Changes() engine.Changes {
 	keys := slices.Sorted(maps.Keys(e.Pairs))
-	c := engine.Changes{Dropped: e.Dropped, Count: len(keys)}
+	c := engine.Changes{Dropped: e.Dropped}
 	for key, value := range e.Pairs {
 		c.Bytes += len(key) + len(value)
 	}

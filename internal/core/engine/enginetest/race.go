@@ -35,7 +35,7 @@ func race(t *testing.T, open engine.Opener, seed uint64) {
 			}
 		})
 	}
-	meanwhile(func() error { _, err := r.engine.(engine.Compactor).Compact(); r.engine.Stats(); return err })
+	meanwhile(func() error { _, err := r.engine.Compact(); r.engine.Stats(); return err })
 	for i := range uint64(3) {
 		reader := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, i))}
 		meanwhile(func() error { return reader.holdView(r.engine.Space(id), id, models, &saved) })

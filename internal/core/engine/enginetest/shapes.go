@@ -112,7 +112,7 @@ func (s *shard) writes() (pairs []pair, dropped []engine.Range) {
 }
 
 func (s *shard) save(pairs []pair, dropped []engine.Range) error {
-	c := engine.Changes{Dropped: dropped, Count: len(pairs), Pairs: func(yield func(key, value []byte) bool) {
+	c := engine.Changes{Dropped: dropped, Pairs: func(yield func(key, value []byte) bool) {
 		for _, p := range pairs {
 			if !yield(p.key, p.value) {
 				return

@@ -20,7 +20,7 @@ type sweep struct {
 	next []byte
 }
 
-// Compact implements engine.Compactor. It sweeps one space at a time, so that only one has moved values twice on the disk.
+// Compact implements engine.Engine. It sweeps one space at a time, so that only one has moved values twice on the disk.
 func (st *Store) Compact() (more bool, err error) {
 	c := st.conditions()
 	var neediest *space
