@@ -34,7 +34,7 @@ func (st *Store) Compact() (more bool, err error) {
 		}
 	}
 	if neediest == nil {
-		return false, nil
+		return st.scrub(), nil
 	}
 	return true, neediest.compact(c)
 }

@@ -12,6 +12,7 @@
 // Each change makes a draft of the next version in new segments (draft.go), and commits it by replacing the
 // space's manifest (manifest.go), which lists the pages and the segments. Opening reads only the manifests.
 // A segment is deleted when nothing in it is live, and compaction moves what is left in the emptiest (compact.go).
+// After a start, all are checked in the background (scrub.go).
 //
 // # Invariants
 //

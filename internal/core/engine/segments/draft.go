@@ -70,7 +70,7 @@ func (d *draft) endSegment(s *stream) {
 		return
 	}
 	if d.err = s.end(); d.err == nil {
-		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix()}
+		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.sum}
 		if opened.file, d.err = d.space.openSegment(s.segment); d.err == nil {
 			d.next.segments[s.segment] = opened
 		}

@@ -13,7 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/replica/durable"
 )
 
-// A manifest is a version: the number of segments; each one's number, size, live bytes and date; a block that maps
+// A manifest is a version: the number of segments; each one's number, size, live bytes, date and checksum; a block that maps
 // the pages' bounds to the rest of what a page is; and a checksum. An empty space has none.
 
 const (
@@ -59,7 +59,7 @@ func (v *version) encode() []byte {
 	b := appendNumbers(make([]byte, 0, 16*len(v.segments)+48*len(v.pages)), uint64(len(v.segments)))
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s := v.segments[number]
-		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made))
+		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made), uint64(s.sum))
 	}
 	pages := blockWriter{entries: b[len(b):]}
 	var described []byte
@@ -103,7 +103,7 @@ func (s *space) readManifest() (*version, error) {
 	v, n := &version{space: s, segments: map[uint64]segment{}}, numbers(b[:end])
 	for range n.next() {
 		number := n.next()
-		v.segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next())}
+		v.segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next())}
 	}
 	var pages cursor
 	for pages.seek(block(n), nil); pages.valid; pages.next() {
@@ -130,6 +130,7 @@ func (s *space) load() error {
 		}
 		v.segments[number] = seg
 	}
+	s.unchecked.Store(s.lastSegment.Load())
 	s.current.Store(v)
 	return nil
 }

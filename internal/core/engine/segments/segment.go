@@ -24,6 +24,8 @@ type segment struct {
 	size, live int64
 	// made is in seconds since 1970.
 	made int64
+	// sum is of the whole file, for scrub.go.
+	sum uint32
 }
 
 // checksum also covers where the bytes belong, so that it fails if a disk returns some other place's.

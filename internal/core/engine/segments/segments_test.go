@@ -309,3 +309,26 @@ func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
 	}
 	s.audit()
 }
+
+func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
+	for offset, live := range map[int]bool{50: true, 150: false} {
+		disk := vfs.NewMem()
+		s := newSubject(t, 1, disk)
+		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100)}})
+		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+		data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
+		s.must(err)
+		data[offset] ^= 1
+		s = s.reopened(disk)
+		for more := s.store.Stats().CompactionDue; more && err == nil; {
+			more, err = s.store.Compact()
+		}
+		_, missing := disk.Stat(s.space.segmentPath(1))
+		if reported := len(s.store.TakeDamage()) > 0; reported != live || (missing == nil) != live {
+			t.Fatalf("with live bytes damaged (%v), it was reported: %v; the file: %v", live, reported, missing)
+		}
+		if !live {
+			s.audit()
+		}
+	}
+}

@@ -18,6 +18,8 @@ type space struct {
 	id          engine.SpaceID
 	current     atomic.Pointer[version]
 	lastSegment atomic.Uint64
+	// unchecked is the highest segment that was there at the start and has not been scrubbed since, or zero.
+	unchecked atomic.Uint64
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex

@@ -20,6 +20,7 @@ import (
 type Store struct {
 	fs     vfs.FS
 	dir    string
+	log    *slog.Logger
 	tuning tuning
 	newJob func() (rest func())
 	wall   func() time.Time
@@ -55,7 +56,7 @@ func tuningFor(c engine.Config) tuning {
 
 // Open is an engine.Opener. It reads the manifests, and nothing of the segments.
 func Open(c engine.Config) (engine.Engine, error) {
-	st := &Store{fs: c.FS, dir: c.Dir, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*space{}}
+	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*space{}}
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
 	}
@@ -72,7 +73,7 @@ func Open(c engine.Config) (engine.Engine, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	if err = st.load(names, c.Log); err == nil {
+	if err = st.load(names); err == nil {
 		err = st.removeUnnamed(names)
 	}
 	if err != nil {
@@ -82,7 +83,7 @@ func Open(c engine.Config) (engine.Engine, error) {
 }
 
 // load opens every space that has a manifest. One that is damaged is left empty, which to Raft is a wiped disk.
-func (st *Store) load(names []string, log *slog.Logger) error {
+func (st *Store) load(names []string) error {
 	for _, name := range names {
 		var id engine.SpaceID
 		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) {
@@ -91,7 +92,7 @@ func (st *Store) load(names []string, log *slog.Logger) error {
 		s := st.space(id)
 		err := s.load()
 		if errors.Is(err, engine.ErrDamaged) {
-			log.Error("a replica's part of the store is damaged; the log or other nodes will supply it again", "group", id, "error", err)
+			st.log.Error("a replica's part of the store is damaged; the log or other nodes will supply it again", "group", id, "error", err)
 			err = s.Replace(nil)
 		}
 		if err != nil {

@@ -3,6 +3,7 @@ package segments
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,12 +25,13 @@ type stream struct {
 	space   *space
 	file    vfs.File // nil between segments
 	segment uint64
-	size    int // with what is in the buffer
+	size    int    // with what is in the buffer
+	sum     uint32 // without it
 	buffer  []byte
 }
 
 func (s *stream) begin() (err error) {
-	s.segment, s.size = s.space.lastSegment.Add(1), 0
+	s.segment, s.size, s.sum = s.space.lastSegment.Add(1), 0, 0
 	if s.file, err = s.space.store.fs.Create(s.space.segmentPath(s.segment), vfs.WriteCategoryUnspecified); err != nil {
 		s.file = nil
 		return err
@@ -64,6 +66,7 @@ func (s *stream) write(data []byte) error {
 
 func (s *stream) flush() error {
 	s.space.store.written.Add(uint64(len(s.buffer)))
+	s.sum = crc32.Update(s.sum, castagnoli, s.buffer)
 	_, err := s.file.Write(s.buffer)
 	if s.buffer = s.buffer[:0]; err == nil && s.size%writeBackBytes == 0 {
 		_, err = s.file.SyncTo(int64(s.size))
