@@ -83,13 +83,13 @@ func TestVouchingForTwoDisksOfThree(t *testing.T) {
 
 func TestADamagedFileIsHealed(t *testing.T) {
 	t.Parallel()
-	for name, pattern := range map[string]string{"tables": "*.sst", "log": "*.log", "manifest": "MANIFEST-*"} {
+	for name, pattern := range map[string]string{"segments": "*.seg", "log": "*.log", "manifest": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			const node = "east-0"
 			r := start(t, local.Options{})
 			dir := r.cluster.Node(node).Data
-			r.eventually(node+" has written tables", func() error {
-				if r.backlog(east, 4); len(files(dir, "*.sst")) == 0 {
+			r.eventually(node+" has written segments", func() error {
+				if r.backlog(east, 4); len(files(dir, "*.seg")) == 0 {
 					return errors.New("all is still in memory")
 				}
 				return nil

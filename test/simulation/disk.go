@@ -26,8 +26,7 @@ type disk struct {
 type filler struct {
 	// hungry says that it also takes whatever the node frees.
 	hungry bool
-	// refused is the paths that can no longer be written. They leave out Pebble's own files, which
-	// its goroutines write when they will and not when the seed says.
+	// refused is the paths that can no longer be written.
 	refused *regexp.Regexp
 }
 
@@ -43,8 +42,7 @@ func (d *disk) setFree(bytes uint64) {
 	d.files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: bytes, UsedBytes: diskBytes - bytes})
 }
 
-// synced returns what a power loss would leave. It keeps none of the rest, since how much of that
-// has been written depends on the store's own goroutines and not on the seed.
+// synced returns what a power loss would leave. It keeps none of the rest.
 func (d *disk) synced() *vfs.MemFS { return d.files.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (d *disk) mount() vfs.FS {

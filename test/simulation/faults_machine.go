@@ -46,8 +46,8 @@ func (f *fault) fullDisk() {
 
 // A log that is written over its old segments needs no room, and then it is a checkpoint that fails.
 var (
-	allFiles     = regexp.MustCompile(`/(log|incoming|charts|RESERVE)`)
-	allButTheLog = regexp.MustCompile(`/(incoming|charts|RESERVE)`)
+	allFiles     = regexp.MustCompile(`/(log|store|charts|RESERVE)`)
+	allButTheLog = regexp.MustCompile(`/(store|charts|RESERVE)`)
 )
 
 // noRoom fills a disk, or all a region's, to the last byte and with no warning.

@@ -53,7 +53,7 @@ func (n *node) files(t *testing.T, folder, part string) (paths []string) {
 	slices.Sort(names)
 	for _, name := range names {
 		path := "/data/" + folder + "/" + name
-		if strings.Contains(name, part) && !strings.HasPrefix(name, "marker.") && len(n.file(t, path)) > 0 {
+		if strings.Contains(name, part) && len(n.file(t, path)) > 0 {
 			paths = append(paths, path)
 		}
 	}
@@ -64,7 +64,7 @@ func (n *node) files(t *testing.T, folder, part string) (paths []string) {
 }
 
 func TestDamageIsHealedFromOtherCopies(t *testing.T) {
-	for _, kind := range [][2]string{{storeFolder, ".sst"}, {storeFolder, "MANIFEST-"}, {storeFolder, "OPTIONS-"}, {logFolder, ".log"}} {
+	for _, kind := range [][2]string{{storeFolder, ".seg"}, {storeFolder, "MANIFEST-"}, {logFolder, ".log"}} {
 		t.Run(kind[1], func(t *testing.T) {
 			for seed := range uint64(12) {
 				c := newCluster(t, seed, 3, 3)
@@ -111,7 +111,6 @@ func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
 	damaged := a.lists[0]
-	// Pebble caches a table's first and last blocks as it takes it in, so the damage goes between them.
 	keys, b := damaged.group.keys, damaged.group.keys.Batch()
 	for i := range byte(3) {
 		b.Set(GroupID(0).key('t'+i), make([]byte, 8<<10))
@@ -121,7 +120,11 @@ func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
 	if err := keys.Save(); err != nil {
 		t.Fatal(err)
 	}
-	a.file(t, slices.Max(a.files(t, storeFolder, ".sst")))[12<<10] ^= 1
+	for _, path := range a.files(t, storeFolder, ".seg") {
+		if data := a.file(t, path); len(data) > 8<<10 {
+			data[4<<10] ^= 1
+		}
+	}
 	if _, err := keys.Get(GroupID(0).key('t' + 1)); err == nil {
 		t.Fatal("the damaged file was read")
 	}
