@@ -50,7 +50,7 @@ func newClusterOf(t *testing.T, nodes int, configure ...func(*core.Config)) *clu
 
 func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *cluster {
 	c := &cluster{TB: t, World: sim.NewWorld(1), nodes: map[pb.Region][]*node{}}
-	c.config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1<<20 - 1<<20/6, CacheBytes: 1 << 20 / 6, Shards: 2, Witness: "witness:1"}
+	c.config = core.Config{Dir: "data", Cluster: "test", MemoryBytes: 1<<20 - 1<<20/6, Shards: 2, Witness: "witness:1"}
 	for _, f := range configure {
 		f(&c.config)
 	}

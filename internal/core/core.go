@@ -37,7 +37,6 @@ type Config struct {
 	NewJob      func() (rest func())
 	Cluster     string
 	MemoryBytes int64
-	CacheBytes  int64
 	PassedBytes int
 	Shards      int
 	Watermark   []byte
@@ -87,7 +86,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
 	})
 	host, err := replica.Open(m, replica.Config{
-		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, CacheBytes: c.CacheBytes,
+		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,
 		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, NewJob: c.NewJob,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {

@@ -114,7 +114,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	}
 	return core.Start(p, core.Config{
 		FS: direct.New(pagecache.New(vfs.Default)), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
-		MemoryBytes: int64(memory.Store(c.Memory)), CacheBytes: int64(memory.Cache(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
+		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),

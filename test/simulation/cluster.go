@@ -20,8 +20,7 @@ const (
 	// mostDrift is what the leases allow for.
 	mostDrift = 0.01
 	// memoryBytes is small, so that a node starts quickly.
-	memoryBytes = 8 << 20
-	cacheBytes  = memoryBytes / 6
+	memoryBytes = 8<<20 - 8<<20/6
 	dataDir     = "data"
 )
 
@@ -76,7 +75,7 @@ func (p *process) region() pb.Region { return p.peer.Site.Region() }
 
 func (r *run) config(p *process) core.Config {
 	c := core.Config{
-		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes - cacheBytes, CacheBytes: cacheBytes, Shards: r.shards,
+		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,

@@ -5,8 +5,7 @@
 // every moment and pays some twenty misses of the processor's cache to add one or to find that it
 // lacks one. Changes here need no log, since Raft has one, and are seldom read in order. So they go
 // into a hash table, a layer (layer.go), which is sorted in bulk and off the loop (order.go). At a
-// checkpoint the layer is sealed and given to the engine (save.go). Between the layers and the
-// engine lies a cache of the most read values (cached.go).
+// checkpoint the layer is sealed and given to the engine (save.go).
 //
 // # Invariants
 //

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
@@ -38,9 +37,7 @@ func openSpace(t testing.TB, fs vfs.FS) *Space {
 	e, err := enginetest.Open(t, segments.Open, fs, "data")
 	must(t, err)
 	t.Cleanup(func() { must(t, e.Close()) })
-	s := NewStore(e, 1<<20, 1).Space(id)
-	s.Cache([]byte("keyb"), everything.End)
-	return s
+	return NewStore(e, 1).Space(id)
 }
 
 // model is what a reader should see.
@@ -76,7 +73,7 @@ type trial struct {
 
 func (r *trial) key() []byte { return fmt.Appendf(nil, "key%c%d", 'a'+r.IntN(3), r.IntN(30)) }
 
-// value is now and then empty, larger than a chunk, or large enough to have the layer saved by sections.
+// value is now and then empty, or larger than a chunk.
 func (r *trial) value() string {
 	size := []int{0, 1, 1, 1, 1, 1, 5, 50, 500, 20_000}[r.IntN(10)]
 	if r.IntN(300) == 0 {
@@ -167,7 +164,7 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 }
 
 func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
-	l, places := new(Store).newLayer(0, 0), map[uint32]string{}
+	l, places := new(Store).newLayer(0), map[uint32]string{}
 	for i := 0; ; i++ {
 		key := fmt.Append(nil, i)
 		_, place := l.find(key)
@@ -224,54 +221,10 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 	others.Wait()
 }
 
-// heldFS keeps one read of a table waiting.
-type heldFS struct {
-	hold            atomic.Bool
-	waiting, resume chan struct{}
-}
-
-func (h *heldFS) inject(op errorfs.Op) error {
-	if op.Kind == errorfs.OpFileReadAt && h.hold.CompareAndSwap(true, false) {
-		close(h.waiting)
-		<-h.resume
-	}
-	return nil
-}
-
-func TestASlowReaderDoesNotCacheWhatHasBeenReplaced(t *testing.T) {
-	h := &heldFS{waiting: make(chan struct{}), resume: make(chan struct{})}
-	s := openSpace(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(h.inject)))
-	// Values so large that they have blocks of their own, which Pebble has not cached.
-	save := func(fill byte, keys ...string) {
-		for _, key := range keys {
-			s.Batch().Set([]byte(key), bytes.Repeat([]byte{fill}, 4000))
-		}
-		s.Batch().Commit()
-		s.Seal()
-		must(t, s.Save())
-	}
-	s.cached = nil
-	save('o', "kem1", "kem2", "kem3")
-	s.Cache([]byte("kem"), []byte("ken"))
-
-	var reader sync.WaitGroup
-	h.hold.Store(true)
-	reader.Go(func() { _, _ = s.Get([]byte("kem2")) })
-	<-h.waiting
-	save('n', "kem0", "kem2", "kem4") // all around it, so that Pebble need not look into the old table
-	close(h.resume)
-	reader.Wait()
-	if value, err := s.Get([]byte("kem2")); err != nil || value[0] != 'n' {
-		t.Fatalf("got %.1q (%v), want the new value", value, err)
-	}
-}
-
-// Each batch writes some keys, or now and then drops them all, under a cache that is always wrapping around.
+// Each batch writes some keys, or now and then drops them all.
 func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 	const keys, batches, dropEvery = 400, 2000, 500
 	s := openSpace(t, vfs.NewMem())
-	s.store.cache = newCache(0)
-	s.Cache([]byte("kem"), []byte("ken"))
 	key := func(k int) []byte { return fmt.Append(nil, "kem", k) }
 	value := func(n uint64, k int) []byte {
 		return append(binary.BigEndian.AppendUint64(nil, n), bytes.Repeat(key(k), 40)...)
@@ -319,34 +272,4 @@ func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 		}
 	}
 	others.Wait()
-}
-
-func TestALatePreloadCachesNothingThatHasBeenReplaced(t *testing.T) {
-	s, key := openSpace(t, vfs.NewMem()), []byte("kem1")
-	set := func(value string) {
-		s.Batch().Set(key, []byte(value))
-		s.Batch().Commit()
-		s.Seal()
-	}
-	cached := func() string {
-		spot := s.store.cache.open(s.open().realm, key)
-		defer spot.close()
-		return string(spot.get())
-	}
-	s.cached = nil
-	set("old")
-	must(t, s.Save())
-	s.Cache([]byte("kem"), []byte("ken"))
-
-	late := s.Preload([][]byte{key})
-	set("new")
-	if late(); cached() != "" {
-		t.Fatalf("after a seal it cached %q", cached())
-	}
-	s.cached = nil
-	must(t, s.Save())
-	s.Cache([]byte("kem"), []byte("ken"))
-	if s.Preload([][]byte{key})(); cached() != "new" {
-		t.Fatalf("in time it cached %q", cached())
-	}
 }

@@ -19,7 +19,6 @@ type layer struct {
 	index  index // of the keys
 	seed   uint64
 
-	realm  realm       // in which the cache has what lies beneath
 	closed atomic.Bool // it is no longer the open layer
 
 	written, committed mark

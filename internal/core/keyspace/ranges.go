@@ -24,10 +24,6 @@ func (rs ranges) around(key []byte) *engine.Range {
 	return nil
 }
 
-func (rs ranges) overlap(other engine.Range) bool {
-	return slices.ContainsFunc(rs, other.Overlaps)
-}
-
 func (rs ranges) with(start, end []byte) ranges {
 	var before, after ranges
 	for _, r := range rs {

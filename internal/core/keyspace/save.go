@@ -17,13 +17,13 @@ func (s *Space) Unsealed() int {
 func (s *Space) Seal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.follow(s.realmAfter(s.open()), s.open().index.used)
+	s.follow(s.open().index.used)
 }
 
 // follow closes the open layer, and opens another with room for so many keys.
-func (s *Space) follow(in realm, keys int) {
+func (s *Space) follow(keys int) {
 	s.open().closed.Store(true)
-	s.layers = append(s.layers, s.store.newLayer(in, keys))
+	s.layers = append(s.layers, s.store.newLayer(keys))
 }
 
 // Save returns once all that was sealed before the call is durable. It blocks.
@@ -38,7 +38,7 @@ func (s *Space) Save() error {
 		s.mu.Lock()
 		order := l.order
 		s.mu.Unlock()
-		if err := s.saved.Save(s.changes(l, order.all())); err != nil {
+		if err := s.saved.Save(l.changes(order.all())); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -53,12 +53,11 @@ func (s *Space) dropOldest() {
 	s.layers = slices.Delete(s.layers, 0, 1)
 }
 
-// changes describes a sealed layer. The cache is brought up to date as the engine goes through it, at the engine's pace.
-func (s *Space) changes(l *layer, keys []ref) engine.Changes {
+// changes describes a sealed layer.
+func (l *layer) changes(keys []ref) engine.Changes {
 	pairs := func(yield func(key, value []byte) bool) {
 		for _, k := range keys {
-			key, value := l.keys.bytes(k), l.values.bytes(l.keys.link(k))
-			if s.recache(l, key, value); !yield(key, value) {
+			if !yield(l.keys.bytes(k), l.values.bytes(l.keys.link(k))) {
 				return
 			}
 		}
@@ -79,7 +78,7 @@ func (s *Space) Replace(with engine.Builder) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.follow(s.store.newRealm(), 0)
+	s.follow(0)
 	for len(s.layers) > 1 {
 		s.dropOldest()
 	}

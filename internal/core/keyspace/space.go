@@ -19,9 +19,8 @@ type Reader interface {
 
 // Space is one copy's part of a store. It has one writer, and is read from any goroutine.
 type Space struct {
-	store  *Store
-	saved  engine.Space
-	cached ranges
+	store *Store
+	saved engine.Space
 
 	// mu is held only for work in memory, never while the engine is called.
 	mu     sync.Mutex
@@ -50,23 +49,22 @@ func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 // get may find in the engine a value that was set after it looked at the layers. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
-	value, open := s.getUnsaved(at, key)
-	if open == nil {
+	if value, decided := s.getUnsaved(at, key); decided {
 		return value, nil
 	}
-	return s.getBeneath(open, key)
+	return s.saved.Get(key, nil)
 }
 
-// getUnsaved returns a key's value if the layers decide it, and otherwise the open layer.
-func (s *Space) getUnsaved(at progress, key []byte) (value []byte, open *layer) {
+// getUnsaved returns a key's value if the layers decide it.
+func (s *Space) getUnsaved(at progress, key []byte) (value []byte, decided bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, l := range slices.Backward(s.layers) {
 		if value, decided := l.get(key, at(l)); decided {
-			return value, nil
+			return value, true
 		}
 	}
-	return nil, s.open()
+	return nil, false
 }
 
 func orEmpty(value []byte) []byte {
@@ -92,28 +90,17 @@ func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error
 // Unsaved is Get for a key whose value is in memory. For any other it reports false, and then Saved
 // returns that value until the next Seal, whatever is written meanwhile.
 func (b Batch) Unsaved(key []byte) (value []byte, unsaved bool) {
-	value, open := b.space.getUnsaved(written, key)
-	return value, open == nil
+	return b.space.getUnsaved(written, key)
 }
 
 // Saved returns the value of a key that Unsaved has not found since the last Seal.
-func (b Batch) Saved(key []byte) ([]byte, error) {
-	b.space.mu.Lock()
-	open := b.space.open()
-	b.space.mu.Unlock()
-	return b.space.getBeneath(open, key)
-}
+func (b Batch) Saved(key []byte) ([]byte, error) { return b.space.saved.Get(key, nil) }
 
-// Preload returns work, for any goroutine and any later time, that brings into the cache what Saved
-// would now read for these keys.
-func (s *Space) Preload(keys [][]byte) (work func()) {
-	s.mu.Lock()
-	open := s.open()
-	s.mu.Unlock()
-	return func() {
-		for _, key := range keys {
-			_, _ = s.getBeneath(open, key) // Saved will meet the same error
-		}
+// Preload reads these keys from the disk, so that Saved will find them in the kernel's cache. It blocks.
+func (s *Space) Preload(keys [][]byte) {
+	var buffer []byte
+	for _, key := range keys {
+		buffer, _ = s.saved.Get(key, buffer) // Saved will meet the same error
 	}
 }
 

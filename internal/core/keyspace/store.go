@@ -10,27 +10,23 @@ import (
 type Store struct {
 	engine engine.Engine
 	seed   uint64
-	cache  *cache
 
-	realms  atomic.Uint64
 	unsaved atomic.Int64
 }
 
 // NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
 // choose keys whose hashes collide.
-func NewStore(e engine.Engine, cacheBytes int64, seed uint64) *Store {
-	return &Store{engine: e, seed: seed, cache: newCache(cacheBytes)}
+func NewStore(e engine.Engine, seed uint64) *Store {
+	return &Store{engine: e, seed: seed}
 }
 
 // Space returns a space, of which no other with this ID may be in use.
 func (s *Store) Space(id engine.SpaceID) *Space {
-	return &Space{store: s, saved: s.engine.Space(id), layers: []*layer{s.newLayer(s.newRealm(), 0)}}
+	return &Space{store: s, saved: s.engine.Space(id), layers: []*layer{s.newLayer(0)}}
 }
 
-func (s *Store) newRealm() realm { return realm(s.realms.Add(1)) }
-
-func (s *Store) newLayer(in realm, keys int) *layer {
-	return &layer{index: newIndex(keys), seed: s.seed, realm: in}
+func (s *Store) newLayer(keys int) *layer {
+	return &layer{index: newIndex(keys), seed: s.seed}
 }
 
 // Engine returns what lies beneath the layers.

@@ -27,9 +27,7 @@ type Config struct {
 	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
-	MemoryBytes int64
-	// CacheBytes is for the values that state machines ask to have cached.
-	CacheBytes      int64
+	MemoryBytes     int64
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.

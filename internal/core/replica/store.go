@@ -20,7 +20,7 @@ func openStore(m machine.Machine, f *folder, c Config) (*keyspace.Store, error) 
 	if err != nil {
 		return nil, err
 	}
-	return keyspace.NewStore(e, c.CacheBytes, m.Self().Life), nil
+	return keyspace.NewStore(e, m.Self().Life), nil
 }
 
 // appliedStates finds every group that has state in the store.

@@ -125,8 +125,7 @@ func (s *Shard) preloadUndos() {
 		}
 	}
 	w.preloaded, w.sincePreload, w.preloading = len(w.undos), 0, true
-	preload := s.group.Store().Preload(keys)
-	s.m.Go(func() { s.look(func(*reading) { preload() }) }, func() { w.preloading = false })
+	s.m.Go(func() { s.look(func(*reading) { s.group.Store().Preload(keys) }) }, func() { w.preloading = false })
 }
 
 // storeUndos must come before anything reads an undo.

@@ -93,7 +93,7 @@ func startNode(b *testing.B) *node {
 	at := machine.Peer{Site: machine.East, Address: "a"}
 	m := n.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share / 4), CacheBytes: int64(nodeMemory * *share / 3),
+		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share / 4),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()

@@ -88,8 +88,6 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *pa
 		region: m.Self().Site.Region(), keys: keys{prefix: group.ID().Prefix()},
 		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
 	}
-	group.Store().Cache(s.keys.table(tableRecords))
-	group.Store().Cache(s.keys.otherBank().table(tableRecords))
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
 	s.selectBank()
 	s.dictionaries.library, s.tenants.seed = library, m.Self().Life

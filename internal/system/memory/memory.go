@@ -1,4 +1,4 @@
-// Package memory divides a node's memory budget between the store, the cache of records and the rest of Go's heap.
+// Package memory divides a node's memory budget between the store and the rest of Go's heap.
 package memory
 
 import (
@@ -39,7 +39,7 @@ func (b *Bytes) Set(text string) error {
 }
 
 // Share is the default budget of each of so many nodes on this machine, or in this container. Half
-// of the memory is left to the kernel, whose cache holds the store's files still compressed.
+// of the memory is left to the kernel, whose cache holds the store's records.
 func Share(nodes int) Bytes {
 	const most = 8 << 30
 	total := system.TotalMemory()
@@ -51,27 +51,20 @@ func Share(nodes int) Bytes {
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 
-// Store is the part of a budget that goes to the store's index and to unsaved changes.
-func Store(budget Bytes) Bytes { return divisible(budget) / 4 }
-
-// Cache is the part that goes to the most read records. A byte is worth more there than in a block,
-// where one such record has twenty neighbours that nobody wants.
-func Cache(budget Bytes) Bytes { return divisible(budget) / 3 }
+// Store is the part of a budget that goes to the store's index and to unsaved changes. Records are not in it:
+// the kernel's cache holds those. Under 768 MiB it is less than a quarter, to leave enough for the rest.
+func Store(budget Bytes) Bytes {
+	return min(budget/4, (budget-programBytes-workingBytes-Callers(budget))/3)
+}
 
 // Callers is the most that each of three things may hold: callers' connections, their requests and answers, and
 // the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
 func Callers(budget Bytes) Bytes { return budget / 8 }
 
-// divisible is what Store and Cache take their shares of. From 768 MiB up that is the whole budget,
-// since what they leave of it is enough.
-func divisible(budget Bytes) Bytes {
-	return min(budget, (budget-programBytes-workingBytes-Callers(budget))*4/3)
-}
-
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
 // By default Go collects each time the live heap has doubled. That is too often for a small one, since
-// every collection shows in the slowest requests, and far too seldom for one that is mostly the cache,
+// every collection shows in the slowest requests, and far too seldom for one that is mostly the store's index,
 // which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
