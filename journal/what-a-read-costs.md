@@ -59,7 +59,7 @@ mend below) and `9101a93` in turn, three times, on a busy machine. Seconds of CP
 | The whole node | 15.9, 16.4, 16.4 | 15.4, 15.3, 16.1 |
 
 The same two commits on a quiet machine of another make, with 3 million records and two threads a node. Other changes lie between
-them too, of which [strides](../internal/system/pace/strides.go) is the largest.
+them too, of which writing tables in strides is the largest.
 
 | | Before | After |
 |---|---|---|
