@@ -51,6 +51,7 @@ type Host struct {
 	turnaround turnaround
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
+	proposed   proposalCount
 	respite    respite
 
 	saving       bool

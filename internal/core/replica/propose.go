@@ -58,6 +58,7 @@ func (g *Group) Propose(parts ...[]byte) error {
 	}
 	l.unapplied += len(l.proposals) - before
 	g.wake()
+	g.host.proposed.thisPeriod++
 	return nil
 }
 

@@ -7,12 +7,23 @@ import "time"
 // each machine, and one packet to each follower and back. An idle node starts one at once.
 const (
 	shortestRound = time.Millisecond
+	// A node that is given busyProposals in a speedPeriod, 1,500 a second, has rounds of at least busyRound. A fast
+	// machine would otherwise spend its speed on a thousand rounds a second, with three writes in each.
+	busyRound     = 2 * time.Millisecond
+	busyProposals = 375
 	// Rounds lengthen to this as the node slows down, since it is then short of what they cost.
 	longestRound = 3 * time.Millisecond
 )
 
+// proposalCount counts proposals by speedPeriod.
+type proposalCount struct{ thisPeriod, lastPeriod int }
+
 func (h *Host) roundTime() time.Duration {
-	return min(max(shortestRound, 5*h.turnaround.mean/2), longestRound)
+	least := shortestRound
+	if h.proposed.lastPeriod >= busyProposals {
+		least = busyRound
+	}
+	return min(max(least, 5*h.turnaround.mean/2), longestRound)
 }
 
 // joinRound sees that the group's proposals are submitted.

@@ -99,6 +99,7 @@ func (h *Host) watchSpeed() {
 		r.pass(min(r.left, quietHaste*speedPeriod))
 	}
 	h.turnaround.endPeriod()
+	h.proposed = proposalCount{lastPeriod: h.proposed.thisPeriod}
 	switch {
 	case !slices.ContainsFunc(h.peerList, (*peer).muchFaster) || !h.resting() && !slices.ContainsFunc(h.sorted, (*Group).sheddable):
 		r.slowFor = 0
