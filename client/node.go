@@ -25,6 +25,7 @@ type node struct {
 	// For choosing a node without a lock.
 	owed     atomic.Int32 // calls that are queued or sent
 	speed    speed
+	askedGap atomic.Int64             // between batches of reads
 	boarding atomic.Bool              // a batch is waiting to leave
 	reads    timetable                // also for the other copies of its shards, if it has the lowest address of them
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
@@ -86,8 +87,10 @@ func (n *node) release(k *call) {
 }
 
 // heard delivers a batch of responses. Those to calls that were taken back are dropped.
-func (n *node) heard(responses []*pb.Response) {
+func (n *node) heard(batch *pb.ResponseBatch) {
 	n.quiet.Store(0)
+	n.askedGap.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
+	responses := batch.Responses
 	calls := make([]*call, len(responses))
 	n.mu.Lock()
 	for i, response := range responses {

@@ -58,6 +58,7 @@ func stage(t testing.TB, script func(*pb.Request) *pb.Response) []*actor {
 	return actors
 }
 
+func (a *actor) Soon(f func())                              { go f() }
 func (a *actor) Ready() bool                                { return true }
 func (a *actor) Avoided() bool                              { return false }
 func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }

@@ -2,20 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/frames"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,10 +19,6 @@ const (
 	// A batch takes no further request once it has either.
 	batchBytes    = 1 << 20
 	batchRequests = 1024
-
-	// A fixed window also turns off gRPC's pings for measuring the link, which are packets too.
-	windowBytes = 16 << 20
-	bufferBytes = 128 << 10
 
 	helloTimeout   = 5 * time.Second
 	shortestRedial = 50 * time.Millisecond
@@ -62,37 +54,18 @@ func (n *node) start() (stop func()) {
 
 // refusalOf says why a connection ended. It is never the outcome of a call, which only the call knows.
 func (n *node) refusalOf(err error) *pb.Error {
-	ended := status.Convert(err)
-	for _, detail := range ended.Details() {
-		if refusal, ok := detail.(*pb.Error); ok {
-			return pb.Errorf(refusal.Code, "%s", refusal.Detail)
-		}
+	if refusal, told := errors.AsType[*pb.Error](err); told {
+		return pb.Errorf(refusal.Code, "%s", refusal.Detail)
 	}
-	why := ended.Message()
-	if _, cause, dialling := strings.Cut(why, "Error while dialing: "); dialling {
-		why = strings.TrimSuffix(strings.TrimPrefix(cause, "dial tcp "+n.address+": "), `"`)
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		err = failed.Err // without the addresses
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached: %s", n.address, why)
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot be reached: %v", n.address, err)
 }
 
 // connect serves calls over one connection until it fails.
 func (n *node) connect(ctx context.Context) error {
-	config := n.region.cluster.config
-	security := insecure.NewCredentials()
-	if config.TLS != nil {
-		security = credentials.NewTLS(config.TLS)
-	}
-	conn, err := grpc.NewClient("passthrough:///"+n.address,
-		grpc.WithTransportCredentials(security), grpc.WithDisableRetry(),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithReadBufferSize(bufferBytes), grpc.WithWriteBufferSize(bufferBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Proto{}), grpc.MaxCallRecvMsgSize(2*limits.MessageBytes)))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-
-	ctx, hangUp := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token))
+	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	n.mu.Lock()
 	n.hangUp = hangUp
@@ -100,42 +73,31 @@ func (n *node) connect(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 
 	impatience := time.AfterFunc(helloTimeout, hangUp)
-	stream, err := hello(ctx, conn)
-	impatience.Stop()
-	if err != nil {
+	c, err := dial(ctx, n.address, n.region.cluster.config)
+	if !impatience.Stop() {
+		return fmt.Errorf("it did not answer within %v", helloTimeout)
+	} else if err != nil {
 		return err
 	}
 	n.quiet.Store(0)
 	n.broke.Store(nil)
-	group.Go(func() error { return n.receive(stream) })
-	n.send(ctx, stream)
+	group.Go(func() error { return n.receive(c) })
+	n.send(ctx, c) // If it fails, receive does too, and may hear why.
 	return group.Wait()
 }
 
-// hello opens a stream and pings. Calls wait for the answer, so that those refused by a frozen node
-// or for a bad token are known not to have been applied.
-func hello(ctx context.Context, conn *grpc.ClientConn) (pb.Homeport_ExchangeClient, error) {
-	stream, err := pb.NewHomeportClient(conn).Exchange(ctx)
-	if err != nil {
-		return nil, err
-	}
-	_ = stream.SendMsg(codec.Frame{}) // Recv tells why a stream failed.
-	_, err = stream.Recv()
-	return stream, err
-}
-
-func (n *node) receive(stream pb.Homeport_ExchangeClient) error {
+func (n *node) receive(c *connection) error {
 	for {
-		batch, err := stream.Recv()
+		batch, err := c.receive()
 		if err != nil {
 			return err
 		}
-		n.heard(batch.Responses)
+		n.heard(batch)
 	}
 }
 
 // send writes each batch when it is due, until the stream fails.
-func (n *node) send(ctx context.Context, stream pb.Homeport_ExchangeClient) {
+func (n *node) send(ctx context.Context, c *connection) {
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -146,7 +108,7 @@ func (n *node) send(ctx context.Context, stream pb.Homeport_ExchangeClient) {
 		}
 		frame, wait := n.nextBatch()
 		for ; frame != nil; frame, wait = n.nextBatch() {
-			if stream.SendMsg(frame) != nil {
+			if c.send(frame) != nil {
 				return
 			}
 		}
@@ -156,14 +118,14 @@ func (n *node) send(ctx context.Context, stream pb.Homeport_ExchangeClient) {
 	}
 }
 
-// nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch. The frame is
-// empty for a ping, and nil if there is nothing to send, or nothing until after the wait.
-func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
+// nextBatch moves calls from the queue to the sent and encodes them as a RequestBatch, behind room for a header.
+// The batch is empty for a ping. The frame is nil if there is nothing to send, or nothing until after the wait.
+func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ping {
 		n.ping = false
-		return codec.Frame{}, 0
+		return make([]byte, frames.HeaderBytes), 0
 	}
 	if len(n.queue) == 0 {
 		return nil, 0
@@ -178,7 +140,7 @@ func (n *node) nextBatch() (frame codec.Frame, wait time.Duration) {
 		size += len(n.queue[count].encoded) + requestOverhead
 		count++
 	}
-	frame, wall := make(codec.Frame, 0, size), time.Now()
+	frame, wall := make([]byte, frames.HeaderBytes, frames.HeaderBytes+size), time.Now()
 	for _, k := range n.queue[:count] {
 		n.lastID++
 		n.sent[n.lastID] = k

@@ -49,7 +49,7 @@ func (n *node) schedule(k *call) {
 	case k.traits.writes:
 		due = n.writes.book(now, usualGap)
 	default:
-		due = n.firstOf(copies).reads.book(now, min(max(usualGap, 2*n.speed.get()), widestGap))
+		due = n.firstOf(copies).reads.book(now, n.readGap())
 	}
 	if first || due < n.due {
 		n.due = due
@@ -57,6 +57,11 @@ func (n *node) schedule(k *call) {
 	n.writing = k.traits.writes || n.writing && !first
 	n.boarding.Store(true)
 	n.signal()
+}
+
+// readGap is the client's own choice, unless the node has so many clients that it asks for more.
+func (n *node) readGap() time.Duration {
+	return max(min(max(usualGap, 2*n.speed.get()), widestGap), time.Duration(n.askedGap.Load()))
 }
 
 // alone reports whether the call is the only one under way to its copies. Nothing would join it.

@@ -139,6 +139,9 @@ func (c *Core) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Re
 	c.router.Read(actor, reads, reply)
 }
 
+// Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
+func (c *Core) Soon(f func()) { c.router.Soon(f) }
+
 // Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.
 func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready() }
 

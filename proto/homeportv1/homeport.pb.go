@@ -68,8 +68,11 @@ func (x *RequestBatch) GetRequests() []*Request {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// The node asks a busy client to leave this many microseconds between its batches of reads. It grows with the
+	// number of busy clients. It is advice: nothing is refused for ignoring it.
+	ReadGapUs     uint32 `protobuf:"varint,2,opt,name=read_gap_us,json=readGapUs,proto3" json:"read_gap_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +112,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetReadGapUs() uint32 {
+	if x != nil {
+		return x.ReadGapUs
+	}
+	return 0
 }
 
 type Request struct {
@@ -1061,9 +1071,10 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"D\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"d\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\"\x90\x0e\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
+	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\x90\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +

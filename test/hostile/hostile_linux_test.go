@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -28,6 +30,8 @@ func TestAttacks(t *testing.T) {
 		{"reflection left unread", reflectionLeftUnread},
 		{"many connections with endless headers", endlessHeaders},
 		{"messages half sent", messagesHalfSent},
+		{"frames half sent", framesHalfSent},
+		{"frames left unread", framesLeftUnread},
 		{"uploads half sent", uploadsHalfSent},
 		{"large lists", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(256, list(hog, ""))) }},
 		{"large lists under the neighbour's token", func(a *assault) { a.flood(4, a.tokens["shop"], pause, batch(256, list(hog, ""))) }},
@@ -137,6 +141,20 @@ func manyParameters(a *assault, after string) {
 		}
 		<-a.ctx.Done()
 	})
+}
+
+func framesHalfSent(a *assault) {
+	wire := append(hello(a.tokens[hog]), frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]...)
+	a.from(200, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+func framesLeftUnread(a *assault) {
+	wire := append(hello(a.tokens[hog]), slices.Repeat(frames.Wrap(batch(64, list(hog, "")), false), 64)...)
+	a.from(32, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+func hello(token string) []byte {
+	return append([]byte(frames.Preface), frames.Wrap([]byte("Bearer "+token), false)...)
 }
 
 func uploadsHalfSent(a *assault) {

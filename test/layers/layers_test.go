@@ -32,7 +32,7 @@ var rows = [][]string{
 	{"core/replica"},
 	{"core/packing", "core/call", "core/admission"},
 	{"core/quota"},
-	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "limits", "system/quiet", "system/shm", "system/usage"},
+	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/engine", "proto"},
 	{"core/replica/durable"},
 }

@@ -54,6 +54,9 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 	r.post(actor, rest, reply)
 }
 
+// Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
+func (r *Router) Soon(f func()) { r.m.Post(f) }
+
 var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
 
 func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {

@@ -32,6 +32,7 @@ type script struct {
 	avoided   atomic.Bool
 }
 
+func (s *script) Soon(f func()) { go f() }
 func (s *script) Ready() bool   { return true }
 func (s *script) Avoided() bool { return s.avoided.Load() }
 

@@ -37,7 +37,8 @@ type answer struct {
 	*pb.Response
 	size int
 	// held is to be released from the server's memory once the answer has left. An operator's holds nothing.
-	held quota.Holding
+	held    quota.Holding
+	toWrite bool
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
@@ -50,7 +51,7 @@ func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []
 }
 
 // submit starts the requests. Gets and lists take a worker's time, so they wait for their turn in a lane. All
-// else is only handed to the core, which has turns of its own, so a write or an operator's order never waits for a read.
+// else is only handed to the core, which has turns of its own, so a write or an operator's order never waits for its batch's reads.
 // If the caller can spare its goroutine, and no reads wait, it does its own.
 func (b *batch) submit(canSpare bool) {
 	reads := 0
@@ -114,7 +115,7 @@ const (
 func (b *batch) answer(response *pb.Response) {
 	s, p, now := b.server, &b.passes[response.Id], b.server.now()
 	response.Id = p.id
-	a := answer{Response: response, size: response.SizeVT(), held: p.held}
+	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
 	s.time.settle(p, a, now)
 	switch more := (quota.Holding{Payer: p.held.Payer, Bytes: b.copies*a.size - p.held.Bytes}); {
 	case p.operator:

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
+
+	"tidewell.dev/homeport/internal/frames"
 )
 
 // What gRPC holds, beyond messages.
@@ -34,14 +37,33 @@ func framePool() mem.BufferPool {
 	return mem.NewTieredBufferPool(sizes...)
 }
 
+// securedConnection is a connection to the gRPC port, above any TLS.
+type securedConnection struct {
+	net.Conn
+	raw  *connection
+	cork *frames.Cork
+	// peeked is the first byte, which tells the protocol, until it has been read again.
+	peeked []byte
+}
+
+func (c *securedConnection) Read(p []byte) (int, error) {
+	if len(c.peeked) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.peeked)
+	c.peeked = c.peeked[n:]
+	return n, nil
+}
+
+func (c *securedConnection) Write(p []byte) (int, error) { return c.cork.WriteThrough(c.Conn, p) }
+
 // grpcConnection counts the bytes of messages that gRPC has received and no handler has finished with.
 //
 // gRPC lets each of a connection's streams send a whole message of 8 MiB but for its last byte, and tells nobody.
 // So this reads along, above TLS, and adds up the lengths of HTTP/2's DATA frames.
 type grpcConnection struct {
-	net.Conn
+	*securedConnection
 	credentials.AuthInfo
-	raw *connection
 
 	// Where gRPC's one reading goroutine is in the frames.
 	header     [9]byte
@@ -58,17 +80,27 @@ type grpcConnection struct {
 	calls  int
 }
 
-// countingCredentials puts a grpcConnection above each handshake.
+// countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
 type countingCredentials struct {
 	credentials.TransportCredentials
+	server *Server
 }
 
 func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := c.TransportCredentials.ServerHandshake(raw)
+	cork := &frames.Cork{Conn: raw}
+	above, info, err := c.TransportCredentials.ServerHandshake(cork)
 	if err != nil {
 		return nil, nil, err
 	}
-	counted := &grpcConnection{Conn: secured, AuthInfo: info, raw: raw.(*connection), toSkip: len(http2.ClientPreface)}
+	secured := &securedConnection{Conn: above, raw: raw.(*connection), cork: cork, peeked: make([]byte, 1)}
+	if _, err := io.ReadFull(above, secured.peeked); err != nil {
+		return nil, nil, err
+	}
+	if secured.peeked[0] == frames.Preface[0] {
+		c.server.serveFrames(secured)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, toSkip: len(http2.ClientPreface)}
 	return counted, counted, nil
 }
 
@@ -79,7 +111,7 @@ func connectionOf(call context.Context) *grpcConnection {
 }
 
 func (c *grpcConnection) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.securedConnection.Read(p)
 	if data, crumbs := c.dataIn(p[:n]); data > 0 {
 		c.change(data, crumbs, 0)
 	}

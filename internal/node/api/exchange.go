@@ -8,59 +8,80 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// exchange is one Exchange stream. One goroutine receives and admits, the server's workers read,
-// and one goroutine sends; the backend's replies only join a queue.
+// wire carries an exchange's batches: a gRPC stream, or plain frames.
+type wire interface {
+	// receive returns io.EOF once the client has sent its last batch.
+	receive(batch *codec.Frame) error
+	// consumed is told when the batch that was last received has been admitted.
+	consumed(bytes int)
+	// send takes the parcel over.
+	send(*parcel) error
+}
+
+// exchange is one stream of batches. One goroutine receives and admits, the server's workers read, and one
+// goroutine sends; the backend's replies only join a queue. Over plain frames the first usually does it all: see attend.
 type exchange struct {
-	server *Server
-	stream grpc.ServerStream
-	from   *grpcConnection
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	spell  *spell // in which it began
-	// mailbox is where its batches' answers come.
+	server  *Server
+	wire    wire
+	from    *connection
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	spell   *spell // in which it began
 	mailbox *mailbox
 
 	wake  chan struct{} // the queue has something
 	flush chan struct{} // send it without waiting for the gap
 	room  chan struct{} // some answers have left
 
+	// These belong to the goroutine that receives.
+	readBatches periodCount
+	slowUntil   machine.Instant // until when it leaves all reads to the workers
+
+	// sending is held while a message is taken from the queue and sent.
+	sending sync.Mutex
+	stuck   *time.Timer // runs meanwhile
+
 	mu sync.Mutex
 	// Bulky answers have a queue of their own, and the two take turns. So a tenant's small answer waits for
 	// one page of another's at most.
 	small, bulky []*parcel
 	bulkyNext    bool
-	queued       int  // answers in the queues
-	open         int  // requests whose answers have not been sent
-	working      int  // batches with the workers
+	queued       int // answers in the queues
+	open         int // requests whose answers have not been sent
+	working      int // batches with the workers
+	lastSent     machine.Instant
+	attended     bool // the goroutine that receives is about to send what is queued
+	roundEnding  bool // the backend is about to call endRound
 	pinged       bool // a ping is with the workers
 	ponged       bool // a ping awaits its answer
 	closing      bool // end once nothing is open
 	ended        bool
 }
 
-func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
-	if s.thaw.abandoned(stream.Context()) {
-		return stream.Context().Err()
+// exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.
+func (s *Server) exchange(ctx context.Context, wire wire, from *connection) error {
+	if s.thaw.abandoned(ctx) {
+		return ctx.Err()
 	}
 	s.meter.streams.Inc()
 	defer s.meter.streams.Dec()
-	e := &exchange{server: s, stream: stream, from: connectionOf(stream.Context()), wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
-	e.ctx, e.end = context.WithCancelCause(stream.Context())
+	e := &exchange{server: s, wire: wire, from: from, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	e.ctx, e.end = context.WithCancelCause(ctx)
+	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
+	e.stuck.Stop()
 	e.spell, e.mailbox = s.thaw.spell.Load(), &mailbox{memory: s.memory}
 	e.mailbox.exchange.Store(e)
 	defer e.mailbox.exchange.Store(nil)
 	defer context.AfterFunc(s.draining, e.close)()
-	defer context.AfterFunc(e.spell, func() { e.end(statusOf(errFrozen)) })()
-	// Only this function's return unblocks a call on the stream, so it makes none itself.
+	defer context.AfterFunc(e.spell, func() { e.end(errFrozen) })()
 	go e.receive()
 	go e.send()
 	<-e.ctx.Done()
@@ -69,7 +90,7 @@ func (s *Server) exchange(_ any, stream grpc.ServerStream) error {
 	defer e.mu.Unlock()
 	e.ended = true
 	for _, p := range slices.Concat(e.small, e.bulky) {
-		p.handOver(s.memory).Free()
+		p.handOver(s.memory).Put(nil)
 	}
 	e.small, e.bulky = nil, nil
 	if err := context.Cause(e.ctx); !errors.Is(err, io.EOF) {
@@ -96,7 +117,7 @@ func (e *exchange) receive() {
 		e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), 0, e.server.now())
 	}
 	for e.awaitRoom() {
-		if err := e.stream.RecvMsg(&frame); errors.Is(err, io.EOF) {
+		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) {
 			e.close()
 			return
 		} else if err != nil {
@@ -105,7 +126,7 @@ func (e *exchange) receive() {
 		}
 		caller, refusal := e.server.caller(e.ctx)
 		if refusal != nil {
-			e.end(statusOf(refusal))
+			e.end(refusal)
 			return
 		}
 		encoded, refusal = validate.Batch(encoded[:0], frame)
@@ -117,7 +138,7 @@ func (e *exchange) receive() {
 		default:
 			wasted += e.admit(caller, encoded)
 		}
-		e.from.consumed(len(frame))
+		e.wire.consumed(len(frame))
 		if cap(frame) > keptFrameBytes || cap(encoded) > keptFrameBytes/32 {
 			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
 		}
@@ -125,7 +146,7 @@ func (e *exchange) receive() {
 			e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), wasted, e.server.now())
 		}
 		if refusal != nil {
-			e.end(statusOf(refusal))
+			e.end(refusal)
 		}
 	}
 }
@@ -209,7 +230,14 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.D
 	}
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
 	b.spell, b.served = e.spell, e.mailbox.served
-	b.submit(false)
+	if slices.ContainsFunc(passes, func(p pass) bool { return !p.writes }) {
+		e.server.crowd.noteBatch(&e.readBatches, now)
+	}
+	if _, plain := e.wire.(*frameWire); plain && now >= e.slowUntil {
+		e.attend(b)
+	} else {
+		b.submit(false)
+	}
 	return wasted
 }
 

@@ -5,20 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// When answers leave an Exchange stream. Those that a batch has at once, such as local reads, leave
-// together as soon as it is done: one packet in, one packet out. Those that come later ride with the
-// next such packet, or leave when sendGap has passed since the last.
+// When answers leave a stream. Those that a batch has at once, such as local reads, leave together as soon as it
+// is done: one packet in, one packet out. Those to the writes of one round of Raft leave together when the last has
+// been given. The rest, such as reads that waited for a token, ride with the next such packet, or leave when sendGap
+// has passed since the last.
 const (
 	sendGap = time.Millisecond
 	// A message takes no further answer once it has this much, well under gRPC's usual limit.
 	messageBytes = 1 << 20
 )
+
+var errUnread = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client stopped reading its answers")
 
 func (e *exchange) refuse(id uint64, refusal *pb.Error) {
 	response := refusal.Response()
@@ -38,12 +39,72 @@ func (e *exchange) enqueue(a answer) {
 		queue = &e.bulky
 	}
 	if len(*queue) == 0 || a.size >= messageBytes || len((*queue)[len(*queue)-1].encoded) >= messageBytes {
-		*queue = append(*queue, newParcel(e.from.raw))
+		*queue = append(*queue, newParcel(e.from).advise(e.server.crowd.readGap()))
 	}
 	(*queue)[len(*queue)-1].add(a)
 	e.queued++
-	if e.queued == 1 {
+	switch {
+	case e.attended || e.roundEnding:
+	case a.toWrite:
+		e.roundEnding = true
+		e.server.config.Backend.Soon(e.mailbox.endRound)
+	case e.queued == 1:
 		signal(e.wake)
+	}
+}
+
+// endRound notes that the backend has given all the answers that it had together.
+func (e *exchange) endRound() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.roundEnding = false
+	e.hurry()
+}
+
+// hurry has the queue leave without waiting for the gap. The lock is held.
+func (e *exchange) hurry() {
+	if e.queued > 0 && !e.attended {
+		signal(e.flush)
+		signal(e.wake)
+	}
+}
+
+// A batch that keeps its stream from receiving for slowBatch has the workers take over for slowFactor times as long.
+const (
+	slowBatch  = 4 * turnTime
+	slowFactor = 8
+)
+
+// attend has the goroutine that received a batch make its reads and send their answers, so that no other thread is
+// woken. It does so only if no reads wait for a worker, and for one turn at most.
+//
+// A read is never cut short, and the stream's next requests wait behind it. From a slow disk, one read at a time
+// could not keep up with them. So after a slow batch the reads go to the workers, where they overlap.
+func (e *exchange) attend(b *batch) {
+	e.mu.Lock()
+	e.attended = true
+	e.mu.Unlock()
+	b.submit(true)
+	if now := e.server.now(); now.Sub(b.arrived) > slowBatch {
+		e.slowUntil = now.Add(slowFactor * now.Sub(b.arrived))
+	}
+
+	e.mu.Lock()
+	e.attended = false
+	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < messageBytes/4 && e.sending.TryLock()
+	if !light {
+		e.hurry()
+	}
+	e.mu.Unlock()
+	if light {
+		e.sendAndUnlock()
+	}
+}
+
+func (e *exchange) sendAndUnlock() {
+	defer e.sending.Unlock()
+	if err := e.sendMessage(); err != nil {
+		e.end(err)
 	}
 }
 
@@ -52,25 +113,18 @@ func (e *exchange) worked() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.working--
-	if e.queued > 0 {
-		signal(e.flush)
-	}
+	e.hurry()
 }
 
 func (e *exchange) send() {
 	gap := time.NewTimer(sendGap)
-	stuck := time.AfterFunc(limits.TransferTime, func() {
-		e.end(statusOf(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client stopped reading its answers")))
-	})
-	stuck.Stop()
-	var last time.Time
-	for {
+	for e.ctx.Err() == nil {
 		select {
 		case <-e.wake:
 		case <-e.ctx.Done():
 			return
 		}
-		if wait := e.patience(last); wait > 0 {
+		if wait := e.patience(); wait > 0 {
 			gap.Reset(wait)
 			select {
 			case <-gap.C:
@@ -78,46 +132,43 @@ func (e *exchange) send() {
 				gap.Stop()
 			}
 		}
-		stuck.Reset(limits.TransferTime)
-		err := e.sendMessage()
-		stuck.Stop()
-		last = time.Now()
-		if err != nil {
-			e.end(err)
-			return
-		}
+		e.sending.Lock()
+		e.sendAndUnlock()
 	}
 }
 
 // patience returns how long to wait for more answers to join those in the queue.
-func (e *exchange) patience(last time.Time) time.Duration {
+func (e *exchange) patience() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch {
-	case e.ponged || e.open == e.queued || len(e.small) > 1 || len(e.bulky) > 0:
+	case len(e.flush) > 0 || e.ponged || e.open == e.queued || len(e.small) > 1 || len(e.bulky) > 0:
 		return 0
 	case e.working > 0:
 		return sendGap
 	}
-	return sendGap - time.Since(last)
+	return sendGap - e.server.now().Sub(e.lastSent)
 }
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	buffer, answers := e.take()
-	if buffer != nil {
+	p, answers := e.take()
+	if p != nil {
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal := e.server.caller(e.ctx); refusal != nil {
-			buffer.Free()
-			return statusOf(refusal)
+			p.Put(nil)
+			return refusal
 		}
-		if err := e.stream.SendMsg(buffer); err != nil {
+		e.stuck.Reset(limits.TransferTime)
+		err := e.wire.send(p)
+		e.stuck.Stop()
+		if err != nil {
 			return err
 		}
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.open -= answers
+	e.open, e.lastSent = e.open-answers, e.server.now()
 	signal(e.room)
 	if e.ended || e.closing && e.open == 0 {
 		return io.EOF
@@ -126,7 +177,7 @@ func (e *exchange) sendMessage() error {
 }
 
 // take returns the next message, which is empty for the answer to a ping, and nil if none is due.
-func (e *exchange) take() (_ mem.Buffer, answers int) {
+func (e *exchange) take() (_ *parcel, answers int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	select {
@@ -141,7 +192,7 @@ func (e *exchange) take() (_ mem.Buffer, answers int) {
 	switch {
 	case len(*queue) > 0:
 	case ponged:
-		return mem.SliceBuffer{}, 0
+		return newParcel(e.from), 0
 	default:
 		return nil, 0
 	}

@@ -29,3 +29,9 @@ func (m *mailbox) served() {
 		e.worked()
 	}
 }
+
+func (m *mailbox) endRound() {
+	if e := m.exchange.Load(); e != nil {
+		e.endRound()
+	}
+}

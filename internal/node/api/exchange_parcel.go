@@ -3,19 +3,22 @@ package api
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/frames"
 )
 
-// parcel is a gRPC message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
+// parcel is a message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
 // are still in the processor's cache, and so that the backend may use their memory again.
 type parcel struct {
-	encoded []byte
+	encoded []byte // behind room for a frame's header
+	body    []byte // encoded without that room
 	answers int
-	// held is what the answers' payers are charged, until gRPC is given the parcel.
+	// held is what the answers' payers are charged, until the parcel is handed over.
 	held []quota.Holding
 	// unpaid is what the connection is charged: at first for refusals, which have no payer, and then for it all.
 	unpaid int
@@ -26,11 +29,20 @@ var spareParcels = sync.Pool{New: func() any { return &parcel{encoded: make([]by
 
 func newParcel(to *connection) *parcel {
 	p := spareParcels.Get().(*parcel)
-	p.to = to
+	p.to, p.encoded = to, p.encoded[:frames.HeaderBytes]
 	return p
 }
 
-const responsesField = 1 // of a ResponseBatch
+// The fields of a ResponseBatch.
+const (
+	responsesField = 1
+	readGapField   = 2
+)
+
+func (p *parcel) advise(readGap time.Duration) *parcel {
+	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, readGapField, protowire.VarintType), uint64(readGap.Microseconds()))
+	return p
+}
 
 func (p *parcel) add(a answer) {
 	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, responsesField, protowire.BytesType), uint64(a.size))
@@ -58,12 +70,18 @@ func (p *parcel) charge(bytes int) {
 	p.to.hold(bytes)
 }
 
-// handOver returns the bytes for gRPC, which calls Put once they are sent, or never if the connection closes
-// first. So from here on the connection is charged for them, and not their payers.
-func (p *parcel) handOver(memory *quota.Memory) mem.Buffer {
+// handOver readies the parcel for its wire, which calls Put once it is sent, or never if the connection closes
+// first. So from here on the connection is charged for it, and not its payers.
+func (p *parcel) handOver(memory *quota.Memory) *parcel {
 	p.charge(cap(p.encoded))
 	memory.Release(p.held...)
-	return mem.NewBuffer(&p.encoded, p)
+	return p
+}
+
+// buffer returns the message for gRPC, which has a header of its own.
+func (p *parcel) buffer() mem.Buffer {
+	p.body = p.encoded[frames.HeaderBytes:]
+	return mem.NewBuffer(&p.body, p)
 }
 
 // Put is part of mem.BufferPool.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
@@ -43,19 +46,25 @@ func (s *Server) newGRPC() *grpc.Server {
 	}
 	security := insecure.NewCredentials()
 	if s.config.TLS != nil {
-		security = credentials.NewTLS(s.config.TLS)
+		security = credentials.NewTLS(withFrames(s.config.TLS))
 	}
-	server := grpc.NewServer(append(options, grpc.Creds(countingCredentials{security}))...)
+	server := grpc.NewServer(append(options, grpc.Creds(countingCredentials{security, s}))...)
 	server.RegisterService(s.service(), nil)
 	reflection.Register(guardedRegistrar{server})
 	return server
+}
+
+func withFrames(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{frames.Protocol} // gRPC adds its own
+	return config
 }
 
 // service is the generated description with other handlers. Each unary method is the Request whose
 // body is its input, so that it takes the same path as every other request.
 func (s *Server) service() *grpc.ServiceDesc {
 	service := pb.Homeport_ServiceDesc
-	service.Streams = []grpc.StreamDesc{{StreamName: "Exchange", ServerStreams: true, ClientStreams: true, Handler: s.exchange}}
+	service.Streams = []grpc.StreamDesc{{StreamName: "Exchange", ServerStreams: true, ClientStreams: true, Handler: s.exchangeOverGRPC}}
 	service.Methods = nil
 	methods := pb.File_proto_homeportv1_homeport_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
@@ -99,6 +108,24 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 	return s.keyring.Identify(ctx.Value(tokenKey{}).(auth.Hash))
 }
+
+func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
+	from := connectionOf(stream.Context())
+	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw)
+	if refusal, ours := errors.AsType[*pb.Error](err); ours {
+		return statusOf(refusal)
+	}
+	return err
+}
+
+// grpcWire is an Exchange stream as a wire.
+type grpcWire struct {
+	stream grpc.ServerStream
+	*grpcConnection
+}
+
+func (w grpcWire) receive(batch *codec.Frame) error { return w.stream.RecvMsg(batch) }
+func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.buffer()) }
 
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
@@ -144,5 +171,5 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	p := newParcel(to)
 	p.encode(body, size)
 	p.charge(grpcCallBytes) // gRPC keeps the call for as long as it keeps its answer
-	return p.handOver(s.memory), nil
+	return p.handOver(s.memory).buffer(), nil
 }

@@ -1,7 +1,8 @@
 // Package api serves a node's clients, over HTTP and gRPC.
 //
 // Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
-// unary methods, and exchange.go the stream of batches that the Go client uses. From there all take one
+// unary methods, and exchange.go the stream of batches, which the Go client sends as plain frames (exchange_frames.go).
+// From there all take one
 // path, in admit.go: they are authorized, charged for, validated, and given to the backend (batch.go).
 // Reads wait for a worker on the way (lane.go). What gRPC and net/http hold is counted in connection.go.
 //
@@ -48,6 +49,8 @@ type Backend interface {
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))
 	// Read is Submit for gets and lists. It takes each only when it has done with the last.
 	Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response))
+	// Soon calls f once the backend has given the answers that it is giving now. It does not call f itself, and f must not block.
+	Soon(f func())
 }
 
 // Config is what a server needs.
@@ -76,6 +79,7 @@ type Server struct {
 	keyring   *auth.Keyring
 	meter     *meter
 	thaw      thaw
+	crowd     crowd
 	started   time.Time
 	tokenless atomic.Int64 // open gRPC calls that needed no token
 
@@ -91,6 +95,8 @@ type Server struct {
 
 	draining context.Context // ends when Shutdown starts
 	drain    context.CancelFunc
+	stopped  context.Context // ends when Shutdown will wait no longer
+	stop     context.CancelFunc
 }
 
 const (
@@ -108,6 +114,8 @@ func New(config Config) *Server {
 		connections: newConnections(config.MemoryBytes),
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	s.crowd.processors = runtime.GOMAXPROCS(0)
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue
@@ -145,6 +153,8 @@ func (s *Server) Shutdown(ctx context.Context) {
 	defer s.heavy.stop()
 	defer s.ordinary.stop()
 	s.drain()
+	defer s.stop()
+	defer context.AfterFunc(ctx, s.stop)()
 	defer context.AfterFunc(ctx, s.grpc.Stop)()
 	drained := make(chan struct{})
 	go func() {

@@ -8,10 +8,15 @@ type Listener struct{ net.Listener }
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	if tcp, ok := accepted.(*net.TCPConn); ok {
-		return conn{tcp, NewStream(tcp)}, nil
+	return Conn(accepted), err
+}
+
+// Conn has a TCP connection read and written quietly. It returns any other as it is.
+func Conn(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		return conn{tcp, NewStream(tcp)}
 	}
-	return accepted, err
+	return c
 }
 
 type conn struct {

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/system/quiet"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// bufferBytes are read at a time, and a frame of that size is kept for the next.
+const bufferBytes = 128 << 10
+
+// connection carries batches to a node's gRPC port and back, in the frame protocol of package frames.
+type connection struct {
+	cork    *frames.Cork
+	secured net.Conn
+	reader  *bufio.Reader
+	frame   []byte
+}
+
+// dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
+// that answer, so that those refused by a frozen node or for a bad token are known not to have been applied.
+func dial(ctx context.Context, address string, config Config) (*connection, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	c := &connection{cork: &frames.Cork{Conn: quiet.Conn(raw)}}
+	c.secured = c.cork
+	if config.TLS != nil {
+		security := config.TLS.Clone()
+		security.NextProtos = []string{frames.Protocol}
+		if security.ServerName == "" {
+			security.ServerName, _, _ = net.SplitHostPort(address) // which has just been dialled
+		}
+		c.secured = tls.Client(c.cork, security)
+	}
+	c.reader = bufio.NewReaderSize(c.secured, bufferBytes)
+
+	header, ping := frames.Wrap([]byte("Bearer "+config.Token), false), frames.Wrap(nil, false)
+	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
+		return nil, err
+	}
+	_, err = c.receive()
+	return c, err
+}
+
+// send writes a batch that was built behind room for its header.
+func (c *connection) send(batch []byte) error {
+	_, err := c.cork.WriteThrough(c.secured, frames.Seal(batch, false))
+	return err
+}
+
+// receive returns the next batch. If the node has ended the stream, the error is the *pb.Error that it gave.
+func (c *connection) receive() (*pb.ResponseBatch, error) {
+	if cap(c.frame) > bufferBytes {
+		c.frame = nil
+	}
+	isError, err := frames.Read(c.reader, &c.frame, 2*limits.MessageBytes)
+	switch {
+	case err != nil:
+		return nil, err
+	case isError:
+		refusal := &pb.Error{}
+		if err := refusal.UnmarshalVT(c.frame); err != nil {
+			return nil, err
+		}
+		return nil, refusal
+	}
+	batch := &pb.ResponseBatch{}
+	return batch, batch.UnmarshalVT(c.frame)
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// lingerTime is how long a client has to take the last frame and hang up. A socket that is closed while
+// requests are still arriving is reset, and drops the answers that it has not yet sent.
+const lingerTime = time.Second
+
+// frameWire is a connection that carries one exchange in the frame protocol of package frames.
+type frameWire struct {
+	*securedConnection
+
+	reading sync.Mutex
+	reader  *bufio.Reader
+	unread  int // bytes of the frame that is arriving or being admitted, for which the connection is charged
+
+	writing sync.Mutex
+}
+
+// serveFrames serves a connection until it ends. gRPC's time for a handshake is running when it is called.
+func (s *Server) serveFrames(c *securedConnection) {
+	defer c.raw.Close()
+	defer context.AfterFunc(s.stopped, func() { _ = c.raw.Close() })()
+	f := &frameWire{securedConnection: c, reader: bufio.NewReaderSize(c, keptFrameBytes)}
+	token, err := f.hello(s)
+	if err == nil {
+		err = c.SetDeadline(time.Time{})
+	}
+	if err == nil {
+		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw)
+	}
+	if _, broken := errors.AsType[net.Error](err); !broken {
+		f.sayFarewell(err)
+	}
+}
+
+// hello reads the preface and the caller's Authorization header.
+func (f *frameWire) hello(s *Server) (auth.Hash, error) {
+	header := make(codec.Frame, len(frames.Preface))
+	if _, err := io.ReadFull(f.reader, header); err != nil || string(header) != frames.Preface {
+		return auth.Hash{}, validate.Invalid("this port speaks gRPC and %s", frames.Protocol)
+	}
+	if err := f.read(&header, limits.HeaderBytes); err != nil {
+		return auth.Hash{}, err
+	}
+	f.consumed(len(header))
+	token, _, refusal := s.authenticate(f.raw, string(header))
+	if refusal != nil {
+		return token, refusal
+	}
+	return token, nil
+}
+
+func (f *frameWire) receive(batch *codec.Frame) error { return f.read(batch, limits.BatchBytes) }
+
+func (f *frameWire) read(frame *codec.Frame, most int) error {
+	f.reading.Lock()
+	defer f.reading.Unlock()
+	isError, err := frames.Read(f, (*[]byte)(frame), most)
+	if _, tooLong := errors.AsType[frames.TooLongError](err); tooLong || isError {
+		return validate.TooLarge("a frame may take %d bytes", most)
+	}
+	return err
+}
+
+// Read charges the connection twice for each byte, since a frame's room doubles as it fills.
+func (f *frameWire) Read(p []byte) (int, error) {
+	n, err := f.reader.Read(p)
+	f.unread += 2 * n
+	f.raw.hold(2 * n)
+	return n, err
+}
+
+func (f *frameWire) consumed(int) {
+	f.raw.hold(-f.unread)
+	f.unread = 0
+}
+
+func (f *frameWire) send(p *parcel) error {
+	defer p.Put(nil)
+	return f.write(frames.Seal(p.encoded, false))
+}
+
+func (f *frameWire) write(frame []byte) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	_, err := f.Write(frame)
+	return err
+}
+
+// sayFarewell tells the client why its stream has ended, and waits for it to hang up.
+func (f *frameWire) sayFarewell(why error) {
+	refusal, known := errors.AsType[*pb.Error](why)
+	if !known {
+		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has ended the stream")
+	}
+	_ = f.SetDeadline(time.Now().Add(lingerTime)) // It fails only once the connection is closed, and then so does the rest.
+	if f.write(frames.Wrap(codec.Encode(refusal), true)) == nil {
+		f.reading.Lock()
+		defer f.reading.Unlock()
+		_, _ = f.reader.Discard(limits.BatchBytes)
+	}
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"encoding/binary"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// framesCaller speaks the frame protocol by hand.
+type framesCaller struct{ net.Conn }
+
+func dialFrames(t *testing.T, s *Server, token string) framesCaller {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeGRPCOn(listener)
+	c := framesCaller{must(net.Dial("tcp", listener.Addr().String()))}
+	t.Cleanup(func() { c.Close() })
+	must(c.Write(append([]byte(frames.Preface), frames.Wrap([]byte("Bearer "+token), false)...)))
+	return c
+}
+
+func (c framesCaller) send(requests ...*pb.Request) {
+	must(c.Write(frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: requests}), false)))
+}
+
+// receive returns the next batch, or the refusal that ends the stream.
+func (c framesCaller) receive() (*pb.ResponseBatch, *pb.Error) {
+	var frame []byte
+	batch, refusal := &pb.ResponseBatch{}, &pb.Error{}
+	if must(frames.Read(c, &frame, limits.MessageBytes)) {
+		return nil, must(refusal, refusal.UnmarshalVT(frame))
+	}
+	return must(batch, batch.UnmarshalVT(frame)), nil
+}
+
+func (c framesCaller) expectEnd(t *testing.T, code pb.Code) {
+	t.Helper()
+	if batch, refusal := c.receive(); refusal.GetCode() != code {
+		t.Errorf("got %v and %v, and not the end of the stream with %v", batch, refusal, code)
+	}
+}
+
+func TestAStreamOfFramesSaysWhyItEnds(t *testing.T) {
+	backend, held := holding()
+	s, shutdown := start(t, backend)
+	dialFrames(t, s, "a guess").expectEnd(t, pb.Code_CODE_UNAUTHENTICATED)
+
+	c := dialFrames(t, s, adminToken)
+	must(c.Write(binary.BigEndian.AppendUint32(nil, limits.BatchBytes+1)))
+	c.expectEnd(t, pb.Code_CODE_TOO_LARGE)
+
+	c = dialFrames(t, s, tenantToken)
+	c.send(get(1, "acme"))
+	reply := <-held
+	backend.revoked.Store(true)
+	reply(record([]byte("1")))
+	c.expectEnd(t, pb.Code_CODE_UNAUTHENTICATED)
+
+	c = dialFrames(t, s, adminToken)
+	c.send(get(1, "acme"))
+	reply = <-held
+	go shutdown()
+	<-s.draining.Done()
+	reply(record([]byte("1")))
+	if batch, _ := c.receive(); len(batch.GetResponses()) != 1 || batch.Responses[0].GetGet() == nil {
+		t.Errorf("a request that was under way at a shutdown got %v", batch)
+	}
+	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
+}
+
+func TestAFrameIsChargedAsItArrivesAndNoLonger(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	c, request := dialFrames(t, s, adminToken), get(1, "acme")
+	request.GetGet().Key = string(make([]byte, 2<<20))
+	frame := frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{request}}), false)
+	must(c.Write(frame[:1<<20]))
+	for s.connections.held.Load() < 2<<20 {
+		time.Sleep(time.Millisecond)
+	}
+	must(c.Write(frame[1<<20:]))
+	c.receive()
+	for s.connections.held.Load() != grpcConnectionBytes {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// pausing is a backend whose answers so far are not all that it has, until a test says so.
+type pausing struct {
+	*script
+	ends chan func()
+}
+
+func (p pausing) Soon(f func()) { p.ends <- f }
+
+func TestTheAnswersOfOneRoundLeaveTogether(t *testing.T) {
+	backend, held := holding()
+	ends := make(chan func(), 3)
+	s, _ := start(t, pausing{backend, ends})
+	c := dialFrames(t, s, adminToken)
+	write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k", Value: []byte("1")}}}}}
+	c.send(slices.Repeat([]*pb.Request{write}, 3)...)
+	c.send()
+	c.receive() // The ping's answer shows that the batch has been dealt with.
+	for range 3 {
+		(<-held)(&pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{}}})
+		time.Sleep(2 * sendGap)
+	}
+	(<-ends)()
+	if batch, _ := c.receive(); len(batch.GetResponses()) != 3 {
+		t.Errorf("the first packet had %d answers of 3", len(batch.GetResponses()))
+	}
+}
+
+func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
+	for _, test := range []struct {
+		streams, batches int
+		gap              time.Duration
+	}{
+		{streams: 2, batches: 10_000, gap: unitGap},
+		{streams: 32, batches: busyBatches, gap: 4 * unitGap},
+		{streams: 1000, batches: busyBatches, gap: longestGap},
+		{streams: 1000, batches: busyBatches - 1},
+	} {
+		c, streams := &crowd{processors: 2}, make([]periodCount, test.streams)
+		for period := range 2 {
+			for i := range test.streams * test.batches {
+				c.noteBatch(&streams[i%test.streams], machine.Instant(period)*machine.Instant(crowdPeriod))
+			}
+		}
+		if c.readGap() != test.gap {
+			t.Errorf("%d streams of %d batches are asked for %v, and not %v", test.streams, test.batches, c.readGap(), test.gap)
+		}
+	}
+}
