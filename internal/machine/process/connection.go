@@ -95,7 +95,11 @@ func (c *connection) receive() {
 			c.route.used.Store(true)
 		}
 		t.metrics.topic(f.topic).countReceived(f)
-		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body})
+		if message := (event{from: &c.peer, topic: f.topic, body: f.body}); r.Buffered() > 0 {
+			t.loop.post(message)
+		} else {
+			t.loop.postAndRun(message)
+		}
 		ahead += f.weight()
 		if ahead > readAheadBytes {
 			t.loop.Call(func() {})
