@@ -95,11 +95,7 @@ func (c *connection) receive() {
 			c.route.used.Store(true)
 		}
 		t.metrics.topic(f.topic).countReceived(f)
-		if message := (event{from: &c.peer, topic: f.topic, body: f.body}); r.Buffered() > 0 {
-			t.loop.post(message)
-		} else {
-			t.loop.postAndRun(message)
-		}
+		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body})
 		ahead += f.weight()
 		if ahead > readAheadBytes {
 			t.loop.Call(func() {})

@@ -23,7 +23,7 @@ func newWorkers(l *loop) *workers { return &workers{loop: l, jobs: make(chan fun
 func (w *workers) Go(work, done func()) {
 	w.start(func() {
 		work()
-		w.loop.postAndRun(event{run: done})
+		w.loop.Post(done)
 	})
 }
 
