@@ -56,6 +56,7 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 func TestAFullDiskLosesNothing(t *testing.T) {
 	c := running(t, 1, 1)
 	a, stopped := c.node("a"), 0
+	c.write(200) // so that the log no longer has what the store does
 	const tries = 20
 	for writes := range int64(tries) {
 		c.kill(a)
@@ -69,19 +70,17 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 		c.settle()
 	}
 	if stopped == 0 || stopped == tries {
-		t.Fatalf("%d of %d starts ran out of room, so not every write of a start has failed in turn", stopped, tries)
+		t.Fatalf("%d of %d starts ran out of room, so not every write of a start and a checkpoint has failed in turn", stopped, tries)
 	}
 }
 
-// startWithRoomFor runs a node for a second, kills it, and returns why it had stopped by then, if it had.
+// startWithRoomFor runs a node as far as a checkpoint, kills it, and returns why it had stopped by then, if it had.
 func (c *cluster) startWithRoomFor(n *node, writes int64) (err error) {
 	var used atomic.Int64
 	config := c.config(n)
 	config.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-		// Pebble answers a manifest that it cannot write by ending the process from a goroutine of its own,
-		// which only a real process can do: see TestARegionWaitsForRoom.
-		if grows && !strings.Contains(strings.ToLower(op.Path), "manifest") && used.Add(1) > writes {
+		if grows && used.Add(1) > writes {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -91,10 +90,14 @@ func (c *cluster) startWithRoomFor(n *node, writes int64) (err error) {
 	n.lists = map[GroupID]*list{}
 	m.Post(func() { host, err = Open(m, config) })
 	c.Run(time.Second)
+	if host != nil {
+		m.Post(func() { host.save(host.sorted[0]) })
+		c.Run(time.Second)
+	}
 	m.Kill()
 	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	if host != nil {
-		_ = host.Close() // only to end its goroutines
+		_ = host.Close() // only to release the folder
 	}
 	return errors.Join(err, m.Failure)
 }
