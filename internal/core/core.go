@@ -69,9 +69,10 @@ type Core struct {
 
 // Start opens the node's store and starts its parts. It runs on the loop.
 func Start(m machine.Machine, c Config) (*Core, error) {
+	logBudget := cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes)
 	d := directory.New(m, directory.Config{
 		Shards: c.Shards, Founders: c.Founders, Far: c.Far, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
-		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
+		ReplaceAfter: c.ReplaceAfter, LogBudgetBytes: logBudget, FS: c.FS, Dir: c.Dir,
 	})
 	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
@@ -79,7 +80,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
-		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
+		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: logBudget,
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{

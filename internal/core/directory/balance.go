@@ -22,10 +22,6 @@ const (
 	// It gets relief once the imbalance has lasted. A quieter node has no use for any.
 	halfSaturated   = saturated / 2
 	longestPatience = 5 * time.Minute
-
-	// A move leaves a third of the receivers' disks free. At full size a cut of 20 minutes fills 22% of a
-	// disk, and the last 6% are closed to clients.
-	keptFreeShare = 1.0 / 3
 )
 
 // balance is what the controller has seen of the load since the region last was disturbed.
@@ -145,7 +141,7 @@ func (st *steward) survey(windows []window) placement.Survey {
 	for _, n := range st.goal.nodes {
 		c := st.contacts[n.Name]
 		s.Busy[n.Name] = slices.MinFunc(windows, func(a, b window) int { return cmp.Compare(a.busy[n.Name], b.busy[n.Name]) }).busy[n.Name]
-		s.Room[n.Name] = room(c.report)
+		s.Room[n.Name] = st.room(c.report)
 		for _, shard := range c.load.Shards {
 			// Where the store cannot tell, the shards are taken to share what the disk holds.
 			guess := (c.report.DiskTotalBytes - min(c.report.DiskFreeBytes, c.report.DiskTotalBytes)) / uint64(len(c.load.Shards))
@@ -156,13 +152,16 @@ func (st *steward) survey(windows []window) placement.Survey {
 }
 
 // room returns how many more bytes a node may be given for the sake of balance.
-func room(r *directorypb.Report) int64 {
+//
+// A third of its disk must stay free: at full size a cut of 20 minutes fills 22% of one, and the last 6% are
+// closed to clients. A large disk needs less than a third, since no cut makes the logs outgrow their budget.
+func (st *steward) room(r *directorypb.Report) int64 {
 	switch {
 	case r.Strained:
 		return -1
 	case r.DiskTotalBytes == 0: // its file system does not say
 		return math.MaxInt64
 	default:
-		return int64(r.DiskFreeBytes) - int64(keptFreeShare*float64(r.DiskTotalBytes))
+		return int64(r.DiskFreeBytes) - int64(min(r.DiskTotalBytes/3, 2*st.config.LogBudgetBytes))
 	}
 }

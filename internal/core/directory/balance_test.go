@@ -110,6 +110,10 @@ func TestNoShardMovesForLoadWhileTheRegionHasOtherCares(t *testing.T) {
 			r.nodes[4].room = &vfs.DiskUsage{TotalBytes: 24 * testShardBytes, AvailBytes: 7 * testShardBytes}
 			return func() { r.nodes[4].room.AvailBytes = 12 * testShardBytes }
 		},
+		"a large disk would have no room for the logs' budget": func(r *loadedRegion) func() {
+			r.nodes[4].room = &vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30}
+			return func() { r.nodes[4].room.AvailBytes = 3 << 30 }
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newLoadedRegion(t, 15)

@@ -111,7 +111,8 @@ func newWorld(seed uint64) *sim.World {
 func newRegion(t testing.TB, w *sim.World, site machine.Site, zones string, shards int) *region {
 	other := site.Region().Other().Name()
 	r := &region{t: t, world: w, site: site, formed: map[replica.GroupID]map[uint64]bool{},
-		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second, Far: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
+		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second, LogBudgetBytes: 1 << 30,
+			Far: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
 	for _, zone := range zones {
 		n := r.newNode(zone)
 		r.config.Founders = append(r.config.Founders, n.name+"="+n.peer.Address)

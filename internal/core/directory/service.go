@@ -32,6 +32,8 @@ type Config struct {
 	GRPC, HTTP string
 	// ReplaceAfter is how long a node may be silent before its copies are rebuilt elsewhere.
 	ReplaceAfter time.Duration
+	// LogBudgetBytes is the most that a node's logs may keep for the other region.
+	LogBudgetBytes uint64
 	// FS and Dir are where the node keeps its last charts.
 	FS  vfs.FS
 	Dir string
