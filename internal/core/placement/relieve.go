@@ -112,17 +112,24 @@ type move struct {
 // moves lists the moves out of a cell that are allowed and gain enough.
 func (c loadedCell) moves(cells []loadedCell, survey Survey) (moves []move) {
 	for _, to := range cells {
-		// A cell that is as busy with less load has slower machines, and no room to offer.
-		if to.busy >= c.busy || to.extra == to.leeway {
-			continue
-		}
 		for _, s := range c.shards {
-			if gain := c.gain(s, to, survey); gain >= leastGain && survey.Bytes[s.id] <= to.room {
+			if gain := c.gain(s, to, survey); gain >= leastGain && to.hasRoomFor(s, c, survey) {
 				moves = append(moves, move{s, to.cell, gain})
 			}
 		}
 	}
 	return moves
+}
+
+// hasRoomFor asks, among other things, that the cell would still be clearly less busy than the other is now.
+// Less load does not prove that: its machines may be slower, or both cells may be saturated, and then a move only adds work.
+func (c loadedCell) hasRoomFor(s *shard, from loadedCell, survey Survey) bool {
+	added := 0.0
+	for _, loads := range survey.Windows {
+		added += loads[s.id] / float64(c.capacity)
+	}
+	busy := c.busy + from.busy*added/sum(from.loads)
+	return busy <= (1-tolerance)*from.busy && survey.Bytes[s.id] <= c.room && c.extra < c.leeway
 }
 
 func (c loadedCell) gain(s *shard, to loadedCell, survey Survey) float64 {

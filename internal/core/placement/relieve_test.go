@@ -112,10 +112,10 @@ func TestAShardThatWouldOnlyTakeItsLoadAlongStays(t *testing.T) {
 	}
 }
 
-func TestACellThatIsAsBusyWithLessLoadIsGivenNoMore(t *testing.T) {
+func TestACellThatIsNearlyAsBusyWithLessLoadIsGivenNoMore(t *testing.T) {
 	r := newLoadedRegion(plain(6), []float64{3, 3, 1, 1, 1, 1, 1, 1})
 	survey := r.survey()
-	survey.Busy["n4"] = survey.Busy["n0"]
+	survey.Busy["n4"] = 0.85 * survey.Busy["n0"]
 	if relief, found := Relieve(r.nodes, r.groups, survey, 0); found {
 		t.Errorf("shard %d moved", relief.Shard)
 	}
