@@ -143,9 +143,7 @@ func (st *steward) survey(windows []window) placement.Survey {
 		s.Busy[n.Name] = slices.MinFunc(windows, func(a, b window) int { return cmp.Compare(a.busy[n.Name], b.busy[n.Name]) }).busy[n.Name]
 		s.Room[n.Name] = st.room(c.report)
 		for _, shard := range c.load.Shards {
-			// Where the store cannot tell, the shards are taken to share what the disk holds.
-			guess := (c.report.DiskTotalBytes - min(c.report.DiskFreeBytes, c.report.DiskTotalBytes)) / uint64(len(c.load.Shards))
-			s.Bytes[shard.Shard] = max(s.Bytes[shard.Shard], int64(cmp.Or(shard.Bytes, guess)))
+			s.Bytes[shard.Shard] = max(s.Bytes[shard.Shard], int64(shard.Bytes))
 		}
 	}
 	return s

@@ -22,7 +22,7 @@ type Usage struct {
 type ShardUsage struct {
 	// Work counts its reads, and its writes as the reads that would cost as much.
 	Work uint64
-	// Bytes is its size on the disk, or zero if that is not known.
+	// Bytes is its size on the disk.
 	Bytes uint64
 }
 

@@ -72,7 +72,7 @@ type Stats struct {
 	CompactionDue bool
 	// WrittenBytes counts what was written to files since the engine was opened.
 	WrittenBytes uint64
-	// LiveBytes is what a copy of each space would take on a disk. It is nil if the engine cannot tell.
+	// LiveBytes is what a copy of each space would take on a disk.
 	LiveBytes map[SpaceID]uint64
 }
 

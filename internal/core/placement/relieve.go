@@ -10,8 +10,8 @@ import (
 const (
 	// tolerance is how far above the region's mean a cell's load may stay.
 	tolerance = 0.1
-	// leastGain is the share of the busiest cell's load that a move must take off the peak. It is less than
-	// half of the tolerance so that a cell can get there by ordinary shards, when its hot one cannot move.
+	// leastGain is the share of the busiest cell's load that a move must take off the peak. It is small
+	// enough that ordinary shards can make room for a hot one, which would only take its load along.
 	leastGain = 0.03
 	// moveOverhead is what a move costs apart from its data, in bytes that would cost as much: a
 	// handover and three changes of membership. It keeps a tiny shard from looking free.
@@ -33,7 +33,7 @@ type Survey struct {
 // Relief is the move of one shard from a busy cell to another.
 type Relief struct {
 	Shard int
-	// Gain is how much less load the busier of the two cells will have than the busy one has now, as a share of that.
+	// Gain is the share by which the load of the busier of the two cells will fall.
 	Gain float64
 	// Nodes, in the order of Compare, and Groups are the arrangement after the move. Arrange leaves it as it is.
 	Nodes  []Node

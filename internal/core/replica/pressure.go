@@ -34,7 +34,7 @@ func (h *Host) Pressure() Pressure {
 	return p
 }
 
-// StoredBytes returns what this node's replica of a group takes on the disk, or zero if the store cannot tell.
+// StoredBytes returns what this node's replica of a group took on the disk about a second ago.
 func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
 
 func (h *Host) probeDisk() {

@@ -1172,7 +1172,7 @@ type ShardLoad struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// In reads a second, or other work that costs as much.
 	Work float64 `protobuf:"fixed64,2,opt,name=work,proto3" json:"work,omitempty"`
-	// On the disk. Zero if the store does not say.
+	// On the disk.
 	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
