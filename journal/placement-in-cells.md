@@ -36,4 +36,5 @@ for data and half for requests. It changes only after five busy minutes in a row
 by a factor of 1.5, and quiet minutes change nothing. So the hysteresis is in one place, and
 `Arrange` stays pure. The heavy shard tends to stay where it is while lighter ones leave its cell,
 and its leader leads little else. This is tested in the simulator with made-up counts; what it gains
-under real skew is not measured. Leaders were later [gathered on one node of a cell](one-leader-a-cell.md).
+under real skew is not measured. Leaders were later [gathered on one node of a cell](one-leader-a-cell.md),
+and the weights were [replaced](following-the-load.md).
