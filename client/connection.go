@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,7 +31,7 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	c := &connection{cork: &frames.Cork{Conn: quiet.Conn(raw)}}
+	c := &connection{cork: &frames.Cork{Conn: raw}}
 	c.secured = c.cork
 	if config.TLS != nil {
 		security := config.TLS.Clone()

@@ -8,15 +8,10 @@ type Listener struct{ net.Listener }
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	return Conn(accepted), err
-}
-
-// Conn has a TCP connection read and written quietly. It returns any other as it is.
-func Conn(c net.Conn) net.Conn {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		return conn{tcp, NewStream(tcp)}
+	if tcp, ok := accepted.(*net.TCPConn); ok {
+		return conn{tcp, NewStream(tcp)}, nil
 	}
-	return c
+	return accepted, err
 }
 
 type conn struct {
