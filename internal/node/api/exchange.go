@@ -230,15 +230,23 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.D
 	}
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
 	b.spell, b.served = e.spell, e.mailbox.served
-	if slices.ContainsFunc(passes, func(p pass) bool { return !p.writes }) {
-		e.server.crowd.noteBatch(&e.readBatches, now)
+	e.submit(b)
+	return wasted
+}
+
+// submit starts a batch. One with writes is not attended, since a large commit takes milliseconds to
+// hand to the backend, and the answers to earlier writes should not wait for that.
+func (e *exchange) submit(b *batch) {
+	_, plain := e.wire.(*frameWire)
+	onlyReads := !slices.ContainsFunc(b.passes, func(p pass) bool { return p.writes })
+	if onlyReads {
+		e.server.crowd.noteBatch(&e.readBatches, b.arrived)
 	}
-	if _, plain := e.wire.(*frameWire); plain && now >= e.slowUntil {
+	if plain && onlyReads && b.arrived >= e.slowUntil {
 		e.attend(b)
 	} else {
 		b.submit(false)
 	}
-	return wasted
 }
 
 func signal(c chan struct{}) {

@@ -2,8 +2,7 @@
 //
 // Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
 // unary methods, and exchange.go the stream of batches, which the Go client sends as plain frames (exchange_frames.go).
-// From there all take one
-// path, in admit.go: they are authorized, charged for, validated, and given to the backend (batch.go).
+// From there all take one path, in admit.go: they are authorized, charged for, validated, and given to the backend (batch.go).
 // Reads wait for a worker on the way (lane.go). What gRPC and net/http hold is counted in connection.go.
 //
 // It holds no data and decides nothing about it. Its invariants:
