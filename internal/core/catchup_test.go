@@ -36,15 +36,21 @@ func (c *cluster) readsFrom(by pb.Region, n *node, request *pb.Request, want str
 	}
 }
 
-func TestARegionThatIsCatchingUpPassesItsReadsOn(t *testing.T) {
-	c := newClusterOf(t, 4)
+// returnFromADeath leaves East restarted and deposed, without the write of West's whose token it returns.
+func (c *cluster) returnFromADeath() (token string) {
 	c.create("acme", east)
 	c.kill(east)
 	c.awaitOwner("acme", west)
-	token := c.must(west, put("acme", "a", "1", "")).GetCommit().Token
+	token = c.must(west, put("acme", "a", "1", "")).GetCommit().Token
 	c.holdBacklog()
 	c.start(east)
 	c.Run(10 * time.Second)
+	return token
+}
+
+func TestARegionThatIsCatchingUpPassesItsReadsOn(t *testing.T) {
+	c := newClusterOf(t, 4)
+	token := c.returnFromADeath()
 
 	for _, n := range c.nodes[east] {
 		c.readsFrom(west, n, get("acme", "a", ""), "1")
@@ -60,6 +66,55 @@ func TestARegionThatIsCatchingUpPassesItsReadsOn(t *testing.T) {
 	c.converge()
 	c.eventually("east calls its clients back", func() bool { return c.avoidedNodes(east) == 0 && !c.status(east).CatchingUp })
 	c.readsFrom(pb.Region_REGION_UNSPECIFIED, c.next(east), get("acme", "a", token), "1")
+}
+
+// keepReading has each of East's nodes read at a steady rate, and fails unless West answers every read.
+func (c *cluster) keepReading(gap, lasts time.Duration) {
+	c.Helper()
+	var sent, ended, answered int
+	for end := c.Now() + lasts; c.Now() < end; c.Run(gap) {
+		for _, n := range c.nodes[east] {
+			sent++
+			n.core.Submit("test", []*pb.Request{get("acme", "a", "")}, func(r *pb.Response) {
+				if ended++; string(r.GetGet().GetValue()) == "1" {
+					answered++
+				}
+			})
+		}
+	}
+	c.eventually("every read has ended", func() bool { return ended == sent })
+	equal(c, "the reads that were answered", answered, sent)
+}
+
+// A leader that is swamped answers too late for a floor to be set, so the reads would keep coming until it lost its lead.
+func TestAReturningRegionsReadsSpareTheSurvivorsLeader(t *testing.T) {
+	c := newCluster(t)
+	c.returnFromADeath()
+	leader, _ := c.leaderOf(west, "acme")
+	served := func() (requests uint64) {
+		for s := range leader.core.Copies {
+			requests += s.Requests()
+		}
+		return requests
+	}
+	before := served()
+	c.keepReading(time.Millisecond, time.Second/2)
+	if reads := served() - before; reads > 50 {
+		t.Fatalf("the leader served %d requests, where one quorum read for each of East's nodes would do", reads)
+	}
+}
+
+func TestReadsThatArePassedOnOutliveAnyOfTheSurvivorsNodes(t *testing.T) {
+	t.Parallel()
+	for victim := range 3 {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			c := newCluster(t)
+			c.returnFromADeath()
+			c.keepReading(20*time.Millisecond, time.Second)
+			c.nodes[west][victim].machine.Pause()
+			c.keepReading(20*time.Millisecond, 3*time.Second)
+		})
+	}
 }
 
 func TestATokenBehindABacklogIsReadInTheOtherRegion(t *testing.T) {

@@ -466,7 +466,7 @@ var mutants = []mutant{
 	},
 	{
 		"pass a first read on to any follower",
-		[]edit{{"router/remoteread.go", "q.Latest = q.Floor == 0 || j.remoteHops > 0", "q.Latest = j.remoteHops > 0"}},
+		[]edit{{"router/remoteread.go", "q.Latest = q.Floor == 0 || j.needsRemoteLeader", "q.Latest = j.needsRemoteLeader"}},
 		catcher{"internal/core", "TestAReadThatIsPassedOnShowsNoLessThanBefore"},
 	},
 	{

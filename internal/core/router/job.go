@@ -45,6 +45,9 @@ type job struct {
 	farEpoch uint64
 	// hops counts the attempts in this region, and remoteHops those of a read in the other.
 	hops, remoteHops int
+	// remoteReplica is which of the other region's replicas to ask next, and needsRemoteLeader says that one has declined.
+	remoteReplica     int
+	needsRemoteLeader bool
 	// confirmed is the index that a quorum read for another node found applied.
 	confirmed uint64
 	// fallback is the answer if time runs out.

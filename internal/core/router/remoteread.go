@@ -107,24 +107,29 @@ func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer
 	if j.source == client {
 		q.Floor = r.remote.floors[j.Group]
 	}
-	q.Latest = q.Floor == 0 || j.remoteHops > 0
-	to := replicas[j.remoteHops%len(replicas)]
-	if !q.Latest && len(replicas) > 1 {
+	q.Latest = q.Floor == 0 || j.needsRemoteLeader
+	if !q.Latest && j.remoteHops == 0 && len(replicas) > 1 {
 		r.remote.turn++
-		to = replicas[1+r.remote.turn%(len(replicas)-1)] // the leader has enough to do
+		j.remoteReplica = 1 + r.remote.turn%(len(replicas)-1) // the leader has enough to do
 	}
+	to, latest := replicas[j.remoteReplica%len(replicas)], q.Latest
+	j.remoteReplica++
 	j.fallback = why
 	j.remoteHops++
 	r.remote.weight += weight
 	r.remote.line.Ask(to, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
 		r.remote.weight -= weight
-		r.passedRemote(j, a)
+		r.passedRemote(j, latest, a)
 		ended(a)
 	})
 	return true
 }
 
-func (r *Router) passedRemote(j *job, a *routerpb.Answer) {
+// passedRemote deals with the end of one attempt, which was a quorum read if latest is set.
+//
+// Silence is no reason to turn to the leader. The silent replica may be the leader, and until there is another
+// only the followers can answer. Or they are all slow, and their load would then fall on the leader alone.
+func (r *Router) passedRemote(j *job, latest bool, a *routerpb.Answer) {
 	switch {
 	case j.answered():
 	case a.GetAskerBehind(): // the link works, so the shard here is about to hear of the takeover
@@ -132,6 +137,9 @@ func (r *Router) passedRemote(j *job, a *routerpb.Answer) {
 		r.readAgain(j, j.fallback)
 	case a.GetNotOwner():
 		j.remoteHops = remoteAttempts
+		r.advance(j)
+	case a.GetDeclined() && !latest: // that replica may only be behind
+		j.needsRemoteLeader, j.remoteReplica = true, 0
 		r.advance(j)
 	case a.GetResponse() == nil || a.Declined:
 		r.advance(j)
