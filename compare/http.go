@@ -26,7 +26,7 @@ func plainHTTP(ctx context.Context, at site, c bench.Config) (lines string, err 
 	if err := bench.Load(ctx, c); err != nil {
 		return "", err
 	}
-	layout, err := clusterfile.Read(filepath.Join(at.dir, "cluster.json"))
+	layout, err := clusterfile.Read(at.clusterFile())
 	if err != nil {
 		return "", err
 	}

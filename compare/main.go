@@ -1,4 +1,4 @@
-// Compare measures Homeport beside its own earlier versions and beside PostgreSQL: the same generator,
+// Compare measures Homeport beside its own earlier versions and beside PostgreSQL: the same workloads,
 // the same checks and the same cores for each. The script `run` gets what it needs and starts it.
 package main
 
@@ -41,7 +41,7 @@ func main() {
 		if !ok {
 			return errors.New("give it as NAME=PATH")
 		}
-		earlier = append(earlier, homeport(name, path))
+		earlier = append(earlier, earlierHomeport(name, path))
 		return nil
 	})
 	flag.Parse()
@@ -59,7 +59,7 @@ func compare(ctx context.Context, earlier []system) error {
 	if err != nil {
 		return err
 	}
-	systems := []system{homeport("Homeport", *binary), postgresql("PostgreSQL", false), postgresql("PostgreSQL, grouped", true)}
+	systems := []system{homeport(*binary), postgresql("PostgreSQL", false), postgresql("PostgreSQL, grouped", true)}
 	systems = slices.Insert(systems, 1, earlier...)
 	found, overHTTP := findings{}, ""
 	for range *rounds {
@@ -88,15 +88,12 @@ func compare(ctx context.Context, earlier []system) error {
 
 func runTrial(ctx context.Context, trial string, systems []system, at site, found findings) error {
 	for _, s := range systems {
-		if err := withCluster(ctx, s, at, trial, func(_ site, c bench.Config) error {
-			raw, err := bench.Run(ctx, c)
-			if err != nil {
-				return err
+		if err := withCluster(ctx, s, at, trial, func(at site, c bench.Config) error {
+			report, err := s.measure(ctx, at, c)
+			if err == nil {
+				found.add(s, report)
 			}
-			report := raw.Report()
-			report.Summarize(os.Stderr)
-			found.add(s, report)
-			return raw.Verdict.Err()
+			return err
 		}); err != nil {
 			return err
 		}
@@ -104,8 +101,8 @@ func runTrial(ctx context.Context, trial string, systems []system, at site, foun
 	return nil
 }
 
-// withCluster gives measure a fresh cluster and a trial's workload, and leaves nothing behind.
-func withCluster(ctx context.Context, s system, at site, trial string, measure func(site, bench.Config) error) error {
+// withCluster calls use with a fresh cluster and a trial's workload, and leaves nothing behind.
+func withCluster(ctx context.Context, s system, at site, trial string, use func(site, bench.Config) error) error {
 	fmt.Fprintf(os.Stderr, "\n== %s: %s\n", trial, s.name)
 	content, err := trialFiles.ReadFile("trials/" + trial + ".json")
 	if err != nil {
@@ -124,7 +121,7 @@ func withCluster(ctx context.Context, s system, at site, trial string, measure f
 	defer os.RemoveAll(at.dir)
 	stop, err := s.start(ctx, at, &c)
 	if err == nil {
-		err = errors.Join(measure(at, c), stop())
+		err = errors.Join(use(at, c), stop())
 	}
 	if err != nil {
 		return fmt.Errorf("%s, %s: %w", trial, s.name, err)
