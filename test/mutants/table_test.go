@@ -52,7 +52,7 @@ var mutants = []mutant{
 	},
 	{
 		"judge a replay by its documents alone",
-		[]edit{{"shard/conflict.go", "case current.place() == found.place() && bytes.Equal(", "case bytes.Equal("}},
+		[]edit{{"shard/conflict.go", "case current.place() == found.place() && j.foundDocument(", "case j.foundDocument("}},
 		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
 	},
 	{

@@ -28,7 +28,7 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 		tenant = "creations by " + j.Actor
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, shard.MayRead(request.GetCommit())})
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, shard.MayRead(request)})
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker

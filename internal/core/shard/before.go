@@ -19,6 +19,9 @@ import (
 const (
 	mostWaitingRecords = 1024
 	mostWaitingBytes   = 1 << 20
+	// Settle reads all the unread records at once. In a cut, a thousand tiny deletes could otherwise
+	// leave it a gigabyte to read and store on the loop.
+	mostUnreadBytes = 2 * limits.OverwrittenBytes
 	// preloadRun is the fewest records that are read together, ahead of need.
 	preloadRun = 64
 	// So few records cannot be too much to overwrite, whatever their size.
@@ -26,7 +29,10 @@ const (
 )
 
 // before is a record that a write overwrites: as it was stored, or else its key.
-type before struct{ stored, unread []byte }
+type before struct {
+	stored, unread []byte
+	mostBytes      int // of a record that is unread
+}
 
 // waitingUndo is one that is not yet stored.
 type waitingUndo struct {
@@ -41,6 +47,7 @@ type waitingUndo struct {
 type waiting struct {
 	undos          []waitingUndo
 	records, bytes int
+	unreadBytes    int // at most
 	preloaded      int // of the undos
 	sincePreload   int // records
 	preloading     bool
@@ -61,18 +68,20 @@ func (w *waiting) pop() (u waitingUndo) {
 func (w *waiting) count(u waitingUndo, sign int) {
 	for _, b := range u.before {
 		w.records, w.bytes = w.records+sign, w.bytes+sign*len(b.stored)
+		w.unreadBytes += sign * b.mostBytes
 	}
 }
 
-// overwritten returns the records that the operations would replace. If the write is blind, only those
-// that a condition needs are sure to have been read.
-func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before, *pb.Error) {
+// overwritten returns the records that the operations would replace. Only those that a condition
+// needs are sure to have been read.
+func (c *change) overwritten(tenant string, ops []*pb.Op) ([]before, *pb.Error) {
 	// A commit that could be over the limit must read them all, since every replica has to refuse it or none.
-	blind = blind && uint64(len(ops))*c.tenants.current(tenant).largest <= limits.OverwrittenBytes
+	largest := c.tenants.current(tenant).largest
+	blind := uint64(len(ops))*largest <= limits.OverwrittenBytes
 	records, size := make([]before, len(ops)), 0
 	for i, op := range ops {
 		if blind && op.IfMatch == "" && !op.IfAbsent {
-			records[i] = c.unsavedRecord(c.record(tenant, op.Key))
+			records[i] = c.unsavedRecord(c.record(tenant, op.Key), int(largest))
 		} else {
 			records[i].stored = c.get(c.record(tenant, op.Key))
 		}
@@ -83,8 +92,12 @@ func (c *change) overwritten(tenant string, ops []*pb.Op, blind bool) ([]before,
 	return records, nil
 }
 
-// MayRead returns the most bytes that overwritten can read for a commit.
-func MayRead(commit *pb.CommitRequest) (bytes int) {
+// MayRead returns the most bytes of records that applying a write can read.
+func MayRead(request *pb.Request) (bytes int) {
+	if request.GetResolve() != nil {
+		return limits.OverwrittenBytes // only the ledger knows its operations
+	}
+	commit := request.GetCommit()
 	for _, op := range commit.GetOps() {
 		if op.IfMatch != "" || op.IfAbsent || len(commit.Ops) > mostUnread {
 			bytes += limits.RecordBytes
@@ -93,17 +106,17 @@ func MayRead(commit *pb.CommitRequest) (bytes int) {
 	return min(bytes, limits.OverwrittenBytes)
 }
 
-func (c *change) unsavedRecord(key []byte) before {
+func (c *change) unsavedRecord(key []byte, largest int) before {
 	if stored, unsaved := c.batch.Unsaved(key); unsaved {
 		return before{stored: stored}
 	}
-	return before{unread: key}
+	return before{unread: key, mostBytes: largest}
 }
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
 func (c *change) keepUndo(u waitingUndo) {
 	w := &c.shard.waiting
-	for w.push(u); w.records > mostWaitingRecords || w.bytes > mostWaitingBytes; {
+	for w.push(u); w.records > mostWaitingRecords || w.bytes > mostWaitingBytes || w.unreadBytes > mostUnreadBytes; {
 		c.storeOldestUndo()
 	}
 	c.shard.unsettled = true

@@ -24,7 +24,7 @@ func (l *lone) deleteAll(n int) (result Result) {
 func TestABulkCommitOverSmallRecordsReadsNone(t *testing.T) {
 	east, _ := twins(t)
 	east.putAll(limits.CommitOps, func(i int) (string, string) { return fmt.Sprint(i), `"small"` })
-	east.world.Run(2 * time.Minute) // for a checkpoint
+	east.checkpoint()
 	if r := east.deleteAll(limits.CommitOps); r.Response.GetCommit() == nil || r.ReadBytes > 0 {
 		t.Errorf("it read %d bytes, and was answered %v", r.ReadBytes, r.Response)
 	}
@@ -39,12 +39,34 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 	east.deliver(west, east.Account().Outbox.End)
 	west.takeOver()
 	for _, l := range []*lone{east, west} {
-		l.world.Run(2 * time.Minute)
+		l.checkpoint()
 		if err := l.Load(); err != nil {
 			t.Fatal(err)
 		}
 		if r := l.deleteAll(records); r.Response.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
 			t.Errorf("%v answered %v", l.region, r.Response)
+		}
+	}
+}
+
+func TestACheckpointReadsLittleForWritesThatWereNotDelivered(t *testing.T) {
+	const records = 4 * largeRecords
+	east, west := twins(t)
+	east.putLarge(records)
+	east.deliver(west, east.Account().Outbox.End)
+	east.age(east.Account().Outbox.End)
+	east.checkpoint()
+	for i := range records {
+		east.put(fmt.Sprint(i), "1")
+		if unread := east.waiting.records; unread > 2*largeRecords {
+			t.Fatalf("the next checkpoint would read %d records of the largest size", unread)
+		}
+	}
+	west.takeOver()
+	east.rejoin(west)
+	for i := range records {
+		if got := len(east.get(fmt.Sprint(i))); got != limits.RecordBytes {
+			t.Fatalf("the undo left %d bytes in record %d", got, i)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, e := c.overwritten(r.Tenant, r.Ops, true)
+	before, e := c.overwritten(r.Tenant, r.Ops)
 	if e != nil {
 		return refused(e)
 	}

@@ -45,14 +45,13 @@ func (s *source) judge(item *shardpb.Item, now present) verdict {
 		return v
 	}
 	w, watch := item.Write, s.watchOf(item.Write.Tenant)
-	switch conflict := s.judgeTenant(item, watch, now.storedRow(w.Tenant)); {
-	case conflict != noConflict:
+	if conflict := s.judgeTenant(item, watch, now.storedRow(w.Tenant)); conflict != noConflict {
 		return verdict{conflict: conflict}
-	case len(w.GetUndo().GetBefore()) != len(w.Ops): // it was salvaged without its undo
-		return verdict{conflict: conflictUnknown}
-	default:
-		return s.judgeRecords(item, watch)
 	}
+	if s.loadParts(item); len(w.GetUndo().GetBefore()) != len(w.Ops) { // it was salvaged without its undo
+		return verdict{conflict: conflictUnknown}
+	}
+	return s.judgeRecords(item, watch)
 }
 
 // judgeRetry says whether an item has since been made again, or something else has taken its idempotency
@@ -116,7 +115,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	case stored == nil:
 		lastSeq = j.lastDelete(w.Tenant, w.Ops[op].Key)
 	case foundNone:
-	case current.place() == found.place() && bytes.Equal(j.unpack(current.packed), j.documentBefore(w, op)):
+	case current.place() == found.place() && j.foundDocument(op, current.packed):
 		return noConflict
 	case j.remakes(w.Tenant, lastSeq, func(p itemPlace, _ []byte) bool { return p == found.place() }):
 		return noConflict
@@ -133,6 +132,12 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 		// Nothing but its own branch has written the record, so what it found was left by an earlier stranded write.
 		return conflictEarlier
 	}
+}
+
+// foundDocument reports whether an operation overwrote this document. It unpacks only if the two are stored differently.
+func (j judging) foundDocument(op int, packed []byte) bool {
+	w := j.item.Write
+	return bytes.Equal(packed, parseRecord(w.Undo.Before[op]).packed) || bytes.Equal(j.unpack(packed), j.documentBefore(w, op))
 }
 
 func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

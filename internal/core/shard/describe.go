@@ -34,8 +34,9 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 // Its own are always shown: they are within the limits of a commit, and the ledger has the only copy.
 // The others need a bound, since a thousand small operations may have had a megabyte put under each
 // key since. The current documents are the first to go, as they can be read from their records.
-func (s *source) describeOps(described *pb.StrandedWrite, w *shardpb.Entry) {
-	room := limits.StrandedContextBytes
+func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
+	s.loadParts(item)
+	w, room := item.Write, limits.StrandedContextBytes
 	column := func(document func(op int) []byte) (documents [][]byte, omitted bool) {
 		documents = make([][]byte, len(w.Ops))
 		left := room
@@ -72,6 +73,7 @@ func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
 			s.check(fmt.Errorf("a stranded write overwrote that of entry %d, which the ledger lacks", before.offset))
 			return nil
 		}
+		s.loadOps(&earlier)
 		before.packed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
 	return s.unpack(before.packed)

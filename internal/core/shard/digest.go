@@ -87,7 +87,9 @@ func (r *reading) scanTenants() map[string]*tenantDigest {
 			t.count++
 			t.records.add(key, value)
 		})
-		visit(tableLedger, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+		for _, in := range []table{tableLedger, tableItemParts} {
+			visit(in, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+		}
 	})
 	// The unborn's row is stored only once it has been handed over.
 	if tenants[unborn] == nil {

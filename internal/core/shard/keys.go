@@ -41,6 +41,7 @@ const (
 	tableUndo         table = 'u' // offset in the outbox: a run of Undo
 	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
 	tableLedger       table = 'x' // itemName: Item
+	tableItemParts    table = 'y' // itemName, itemPart: that part of a large item
 )
 
 func (k keys) start(t table, room int) []byte {
@@ -98,6 +99,10 @@ func (k keys) receipt(generation uint32, h keyHash) []byte {
 
 func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
 func (k keys) item(name []byte) []byte    { return append(k.start(tableLedger, len(name)), name...) }
+
+func (k keys) itemPart(name []byte, part itemPart) []byte {
+	return append(append(k.start(tableItemParts, len(name)+1), name...), byte(part))
+}
 
 // ofTenant returns the span of a table whose keys begin with a tenant and a 0.
 func (k keys) ofTenant(t table, tenant string) (start, end []byte) {

@@ -95,7 +95,7 @@ func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shard
 	stamp(e, p)
 	e.Resolutions, e.Dictionaries = nil, nil
 	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
-	c.set(c.item(name), codec.Encode(item))
+	c.storeNewItem(name, item)
 	c.countOpen(item, 1)
 	c.watchItem(name, item)
 	return item
@@ -129,7 +129,7 @@ func (c *change) noteIfRetried(f *filing, item *shardpb.Item) {
 		return
 	}
 	if v := judgeRetry(item, c); v.made {
-		f.retried = append(f.retried, &shardpb.Resolution{Item: itemName(itemPosition(item), item.Write), State: superseded, RemadeBy: v.madeBy})
+		f.retried = append(f.retried, &shardpb.Resolution{Item: nameOf(item), State: superseded, RemadeBy: v.madeBy})
 	}
 }
 

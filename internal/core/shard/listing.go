@@ -66,7 +66,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb
 		} else if item := r.itemAskedFor(q, value); item != nil {
 			fetched := r.fetched
 			described := r.describeItem(r.rest(key), item, r)
-			r.describeOps(described, item.Write)
+			r.describeOps(described, item)
 			work.bytes -= r.fetched - fetched
 			if size := described.SizeVT(); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id

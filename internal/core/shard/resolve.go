@@ -38,7 +38,7 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 	c.load(c.item(name), item)
 	described := c.describeItem(name, item, c)
 	if !r.Request.Brief {
-		c.describeOps(described, item.Write)
+		c.describeOps(described, item)
 	}
 	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}}
 }
@@ -55,7 +55,11 @@ func (c *change) close(r *shardpb.Resolution) {
 // replay makes a stranded write again, under its own idempotency key, so that the replay and the
 // client's retry are between them applied once.
 func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
-	w, v := item.Write, c.judge(item, c)
+	judge := c.judge
+	if r.Request.Force {
+		judge = judgeRetry // whatever the records hold would be overridden, so they need not be read
+	}
+	w, v := item.Write, judge(item, c)
 	switch {
 	case v.made:
 		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
@@ -68,7 +72,8 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		c.replayCreation(name, item, r.Actor)
 		return nil
 	}
-	before, e := c.overwritten(w.Tenant, w.Ops, false)
+	c.loadOps(item)
+	before, e := c.overwritten(w.Tenant, w.Ops)
 	if e != nil {
 		return e
 	}

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A stranded write may have 4 MiB of operations and 24 MiB of records that it overwrote. Neither ever
+// changes, but the item's state does, by an entry of a few bytes. If all were one value, every replica of
+// both regions would read and write 28 MiB on its loop to close one item, and one batch can close thousands.
+//
+// So a large item is stored without those two parts. Each has a key of its own, and is read only when needed.
+
+// largestWholeItem keeps an ordinary item under one key, since a rejoin may file millions.
+const largestWholeItem = 4 << 10
+
+// itemPart ends the key of a large item's part.
+type itemPart byte
+
+const (
+	partOps  itemPart = 'o' // an Entry with nothing else
+	partUndo itemPart = 'u'
+)
+
+// storeNewItem leaves the item as it was given.
+func (c *change) storeNewItem(name []byte, item *shardpb.Item) {
+	w := item.Write
+	ops, undo := w.Ops, w.Undo
+	if w.SizeVT() > largestWholeItem && !isCreation(item) {
+		c.set(c.itemPart(name, partOps), codec.Encode(&shardpb.Entry{Ops: ops}))
+		w.Ops = nil
+		if undo != nil {
+			c.set(c.itemPart(name, partUndo), codec.Encode(undo))
+			w.Undo = &shardpb.Undo{} // since none at all would say that it is unknown
+		}
+	}
+	c.set(c.item(name), codec.Encode(item))
+	w.Ops, w.Undo = ops, undo
+}
+
+// loadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
+func (s *source) loadOps(item *shardpb.Item) {
+	if len(item.Write.Ops) == 0 && !isCreation(item) {
+		s.load(s.itemPart(nameOf(item), partOps), item.Write) // decoding adds to what a message has
+	}
+}
+
+// loadParts is like loadOps, but adds what the write overwrote as well.
+func (s *source) loadParts(item *shardpb.Item) {
+	s.loadOps(item)
+	if undo := item.Write.Undo; undo != nil && len(undo.Before) == 0 {
+		s.load(s.itemPart(nameOf(item), partUndo), undo)
+	}
+}
+
+func nameOf(item *shardpb.Item) []byte { return itemName(itemPosition(item), item.Write) }
