@@ -2,9 +2,11 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -66,4 +68,17 @@ func TestADryRunSaysWhenTheOtherRegionIsAlive(t *testing.T) {
 	c.kill(east)
 	c.Run(2 * time.Second)
 	equal(c, "the plan once East is dead", dryRun(), "alive false, counted false, 0 events")
+}
+
+func TestADryRunOutlivesTheLeaderThatItWasPassedTo(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	leader := c.leader(west, replica.DirectoryGroup)
+	request := failover(east)
+	request.GetFailover().DryRun = true
+	leader.machine.Pause()
+	other := c.nodes[west][(slices.Index(c.nodes[west], leader)+1)%3]
+	if response := c.doAt(other, request); response.GetFailoverPlan() == nil {
+		t.Errorf("it was answered %v", response)
+	}
 }

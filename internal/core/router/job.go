@@ -71,7 +71,7 @@ func (j *job) repeatable() bool {
 	if commit := j.GetRequest().GetCommit(); commit != nil {
 		return commit.IdempotencyKey != ""
 	}
-	return !j.isOrder()
+	return !j.isOrder() || !j.GetRequest().Writes()
 }
 
 // tokenWait returns how long a read waits for an entry that has not arrived.

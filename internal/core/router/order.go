@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/router/routerpb"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -45,6 +46,28 @@ func (r *Router) order(j *job) {
 	default:
 		r.Directory.Do(j.Actor, request, reply)
 	}
+}
+
+// watchDirectoryLeader returns done, wrapped so that it is called with no answer as soon as the directory has
+// another leader. An operator's dry run would otherwise wait for all of orderWait at a node that had stalled.
+func (r *Router) watchDirectoryLeader(asked machine.Peer, done func(*routerpb.Answer)) func(*routerpb.Answer) {
+	ended := false
+	end := func(a *routerpb.Answer) {
+		if !ended {
+			ended = true
+			done(a)
+		}
+	}
+	var check func()
+	check = func() {
+		if leader, known := r.Directory.Leader(); known && leader != asked {
+			end(nil)
+		} else if !ended {
+			r.deadlines.At(r.m.Now().Add(quietAfter), check)
+		}
+	}
+	r.deadlines.At(r.m.Now().Add(quietAfter), check)
+	return end
 }
 
 // errCannotRecord tells an operator who is on the last resort what comes before it.

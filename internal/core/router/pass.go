@@ -29,7 +29,10 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
 	deadline := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
-		if local == nil && !j.isOrder() {
+		switch {
+		case j.isOrder() && j.repeatable():
+			passed = r.watchDirectoryLeader(to, passed)
+		case !j.isOrder() && local == nil:
 			passed = r.watchDelegate(to, j.Group, passed)
 		}
 		r.askInTime(to, j.Question, deadline, passed)
@@ -42,7 +45,7 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 // hopDeadline returns when to give up on one node, leaving time to try another if that is safe.
 func (j *job) hopDeadline(now machine.Instant) machine.Instant {
 	switch request := j.GetRequest(); {
-	case request == nil || request.GetDigest() != nil || !j.repeatable() || j.grace() > 0:
+	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable() || j.grace() > 0:
 		return j.deadline
 	case request.Writes():
 		return min(j.deadline, now.Add(limits.FarWriteWait+hopPatience/4))
