@@ -151,11 +151,14 @@ func (c *connection) forget() {
 func (t *connections) evict() {
 	var doomed []*connection
 	t.mu.Lock()
-	if t.held.Load() > t.limit {
-		for users := t.users(); len(users) > 0 && t.held.Load() > t.limit-t.limit/8; {
+	// What is held is read once, before the connections are weighed. A flood goes on growing meanwhile, and to
+	// make room for that as well would go through the whole list, down to the operator's connection.
+	if held := t.held.Load(); held > t.limit {
+		for users := t.users(); len(users) > 0 && held > t.limit-t.limit/8; {
 			u := slices.MaxFunc(users, func(a, b *user) int { return cmp.Compare(a.held, b.held) })
 			worst := u.connections[0]
 			worst.forget()
+			held -= int64(worst.bytes)
 			doomed, u.held, u.connections = append(doomed, worst.connection), u.held-worst.bytes, u.connections[1:]
 			users = slices.DeleteFunc(users, func(u *user) bool { return len(u.connections) == 0 })
 		}

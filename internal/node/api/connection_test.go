@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -137,4 +138,30 @@ func liveBytes() int64 {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
+}
+
+// A flood goes on growing while the table chooses whom to close, and those who grew wait for their own turn at it.
+func TestNoBystanderIsClosedForWhatAFloodTookDuringAnEviction(t *testing.T) {
+	table := newConnections(8 << 20)
+	open := func(user string) *connection {
+		near, _ := net.Pipe()
+		c := &connection{Conn: near, table: table, user: user}
+		table.all[c] = struct{}{}
+		c.hold(httpConnectionBytes)
+		return c
+	}
+	operator, hog := open("operator"), open("hog")
+	var evicting sync.WaitGroup
+	operator.mu.Lock()
+	evicting.Go(func() { hog.hold(8 << 20) })
+	await(func() bool {
+		stacks := make([]byte, 1<<20)
+		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*connections).users"))
+	})
+	table.held.Add(8 << 20)
+	operator.mu.Unlock()
+	evicting.Wait()
+	if operator.closed || !hog.closed {
+		t.Errorf("closed: the operator's %v, the hog's %v", operator.closed, hog.closed)
+	}
 }
