@@ -15,6 +15,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The length of a lease](the-length-of-a-lease.md): a setting in which nodes may differ, and both ends of its trade
 - [A takeover in six seconds](takeover-timing.md): overlapping the silence with the wait for a lease's end
 - [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
+- [Closing a large item](closing-a-large-item.md): a replay that stalled its neighbours, and not for the reason that we guessed
 - [A replay undoes nothing](a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
