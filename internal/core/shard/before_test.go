@@ -50,23 +50,25 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 }
 
 func TestACheckpointReadsLittleForWritesThatWereNotDelivered(t *testing.T) {
-	const records = 4 * largeRecords
+	const mostRecords = 2 * limits.OverwrittenBytes / limits.RecordBytes
+	const records = mostRecords + 2
 	east, west := twins(t)
-	east.putLarge(records)
+	east.putAll(records, func(i int) (string, string) { return fmt.Sprint(i), `"small"` })
+	east.put("large", `"`+strings.Repeat("x", limits.RecordBytes-2)+`"`) // Any of the unread could be such a one.
 	east.deliver(west, east.Account().Outbox.End)
 	east.age(east.Account().Outbox.End)
 	east.checkpoint()
 	for i := range records {
 		east.put(fmt.Sprint(i), "1")
-		if unread := east.waiting.records; unread > 2*largeRecords {
-			t.Fatalf("the next checkpoint would read %d records of the largest size", unread)
+		if unread := east.waiting.records; unread > mostRecords {
+			t.Fatalf("the next checkpoint could read %d records of the largest size", unread)
 		}
 	}
 	west.takeOver()
 	east.rejoin(west)
 	for i := range records {
-		if got := len(east.get(fmt.Sprint(i))); got != limits.RecordBytes {
-			t.Fatalf("the undo left %d bytes in record %d", got, i)
+		if got := east.get(fmt.Sprint(i)); got != `"small"` {
+			t.Fatalf("the undo left %s in record %d", got, i)
 		}
 	}
 }

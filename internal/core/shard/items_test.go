@@ -1,28 +1,23 @@
 package shard
 
 import (
+	"encoding/base64"
 	"fmt"
-	"strings"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// largeRecords of the largest size are as much as one commit may overwrite.
-const largeRecords = limits.OverwrittenBytes / limits.RecordBytes
-
-// putLarge writes the records named 0 to n-1, with documents of the largest size that do not compress.
-func (l *lone) putLarge(n int) {
-	var document strings.Builder
-	for i := 0; document.Len() < limits.RecordBytes-2; i++ {
-		document.WriteByte("0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ+/"[hashKey("", fmt.Sprint(i))[0]%64])
-	}
-	for i := range n {
-		l.put(fmt.Sprint(i), `"`+document.String()+`"`)
-	}
+// putNoise writes the records named 0 to n-1, with documents of about so many bytes that hardly compress.
+func (l *lone) putNoise(n, bytes int) {
+	noise := make([]byte, bytes/4*3)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	l.putAll(n, func(i int) (string, string) {
+		return fmt.Sprint(i), `"` + base64.StdEncoding.EncodeToString(noise) + `"`
+	})
 }
 
 // checkpoint waits until all that was written is only on disk.
@@ -43,20 +38,20 @@ func (l *lone) weigh(request *pb.ResolveRequest) (read, written int) {
 }
 
 func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
-	const little = limits.RecordBytes / 2
+	const records, recordBytes, little = 24, 32 << 10, 16 << 10
 	for name, c := range map[string]struct {
 		discard, force bool
 		mostRead       int
 	}{
 		"a discard":       {discard: true, mostRead: little},
-		"a replay":        {mostRead: 2*limits.OverwrittenBytes + little}, // its records as they were, and as they are
+		"a replay":        {mostRead: 2*records*recordBytes + little}, // its records as they were, and as they are
 		"a forced replay": {force: true, mostRead: little},
 	} {
 		t.Run(name, func(t *testing.T) {
 			east, west := twins(t)
-			east.putLarge(largeRecords)
+			east.putNoise(records, recordBytes)
 			east.deliver(west, east.Account().Outbox.End)
-			east.deleteAll(largeRecords)
+			east.deleteAll(records)
 			west.takeOver()
 			east.rejoin(west)
 			read, written := west.weigh(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: c.discard, Force: c.force, Brief: true})
