@@ -30,7 +30,7 @@ repeated, and so waited out its 15 s.
   records unread. In a cut, the next checkpoint would read and store up to a gigabyte at once. The bound is now 48 MiB, by each tenant's
   largest record. So a tenant with one huge record has its small ones read sooner than before; we did not measure what that costs.
 
-For a stranded delete of 24 records of 1 MiB (`TestResolvingALargeItemReadsItOnceAndWritesLittle`), at the leader:
+For a stranded delete of 24 records of 1 MiB (`TestResolvingALargeItemReadsItOnceAndWritesLittle`, before we made its records smaller), at the leader:
 
 | MiB read, and written | Before | After |
 |---|---|---|
@@ -45,7 +45,8 @@ In the checker's replay step, run by itself once each on a busy machine, the nei
 `test/hostile` failed once meanwhile, on a machine with four times more work than cores: in two floods of connections, the
 bystanders' new ones were closed. We found one way for that to happen. An eviction weighed the connections once, and then closed them
 until the *live* total was low enough, while the flood went on raising it. It could go through its whole list. It now frees only what
-was too much when it began. We have a test of that race, but no proof that it was the cause of that run.
+was too much when it began. We have a test of that race, but no proof that it was the cause of that run: 16 more floods failed once
+before the change, and 16 after it never.
 
 ## What remains
 
