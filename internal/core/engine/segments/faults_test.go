@@ -2,8 +2,30 @@ package segments
 
 import (
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
 )
 
 func TestFaults(t *testing.T) { enginetest.RunFaults(t, Open) }
+
+// A delta names the keys that it deletes, and is copied until its base is rewritten. That may take a day, and the last copy lasts another.
+func TestADeletedKeyLeavesTheDiskWithinTwoDays(t *testing.T) {
+	disk, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
+	s := newSubject(t, 1, disk)
+	s.store.wall = func() time.Time { return now }
+	s.churn(1000, 1000)
+	s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "secret": []byte("1")}})
+	s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "secret": nil}})
+	for hour := range 48 {
+		if now = now.Add(time.Hour); hour == 16 {
+			s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "t": s.value(3000)}})
+		}
+		s.compact()
+		if held := s.diskHolds(disk, "secret"); hour == 24 && !held || hour == 47 && held {
+			t.Fatalf("after %d hours the disk has the key: %v", hour+1, held)
+		}
+	}
+}

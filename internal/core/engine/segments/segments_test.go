@@ -284,27 +284,28 @@ func TestAMissingSegmentCostsOnlyItsOwnSpace(t *testing.T) {
 	s.reopened(disk).audit()
 }
 
+func (s *subject) diskHolds(disk *vfs.MemFS, text string) bool {
+	names, err := disk.List(s.store.dir)
+	s.must(err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		data, _ := disk.UnsafeGetFileDataBuffer(disk.PathJoin(s.store.dir, name))
+		return bytes.Contains(data, []byte(text))
+	})
+}
+
 func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
 	disk, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
 	s := newSubject(t, 1, disk)
 	s.store.wall = func() time.Time { return now }
-	onDisk := func() bool {
-		names, err := disk.List(s.store.dir)
-		s.must(err)
-		return slices.ContainsFunc(names, func(name string) bool {
-			data, _ := disk.UnsafeGetFileDataBuffer(disk.PathJoin(s.store.dir, name))
-			return bytes.Contains(data, []byte("secret"))
-		})
-	}
 	s.churn(1000, 1000)
 	inline, located := record(500)+"secret", record(700)+"!"
 	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: []byte("secret"), located: bytes.Repeat([]byte("secret"), 20), "kez": s.value(9000)}})
 	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: nil, located: nil}})
-	if s.compact(); !onDisk() {
+	if s.compact(); !s.diskHolds(disk, "secret") {
 		t.Fatal("so little garbage was compacted at once")
 	}
 	now = now.Add(24 * time.Hour)
-	if s.compact(); onDisk() {
+	if s.compact(); s.diskHolds(disk, "secret") {
 		t.Fatal("it is still on the disk")
 	}
 	s.audit()
