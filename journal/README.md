@@ -39,6 +39,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
 - [The Raft log](raft-log.md): in Pebble, or on its own
 - [A store without a memtable](no-memtable.md): recent changes in a hash table, and whole tables for Pebble
+- [The store](the-store.md): Pebble, bbolt and our own, alone and on a cluster
 - [An index over segments](an-index-over-segments.md): the design of our own store, and the cache that it made needless
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
 - [What a read costs](what-a-read-costs.md): shared dictionaries, a larger cache, and an iterator that did not help

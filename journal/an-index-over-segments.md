@@ -4,7 +4,7 @@
 
 **The problem.** With no skew, Pebble's gets were 17% of a node's CPU and its compactions 18%. Its caches took so much memory that the
 records did not fit the kernel's. We need little of what it pays for: Raft has the log, [the layers](no-memtable.md) are the memtable, and changes
-arrive sorted and in bulk. This entry is about the design of [our own store](../internal/core/engine/segments), which was then tried against one on bbolt.
+arrive sorted and in bulk. This entry is about the design of [our own store](../internal/core/engine/segments), which was then [tried against one on bbolt](the-store.md).
 
 Values are written once, to segments. An ordered index says where they are. The hard part is the index, which must be larger than memory
 when it has to be, and ready at a restart.
