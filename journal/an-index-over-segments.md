@@ -64,10 +64,29 @@ The first run also followed a load and had older code elsewhere, so the gain is 
 **The cache of records gained nothing that we could see**, so it is gone (last in `c48d350`), with its rules about realms and seals. The layers stay, since they are what
 makes changes arrive in bulk. So does the putting off of [before-images](what-a-write-overwrote.md): a get is cheap now, but not when the records are larger than memory.
 
+## Under strain
+
+On the same machines, one run each, with that day's other changes to the client and to admission. No answer was wrong and no write lost.
+
+| | Write p99, ms | Missed |
+|---|---|---|
+| One region alone (`survivor.json`) | 18.6 | none; 0.001% in the 20 s of the death |
+| The same, in the minute when one of its three machines dies | 578 | none |
+| Imports (`imports-by-day.json`) | 13.6; but 2,507 before bulk commits had a lane of their own | none; 0.23% |
+| The peak, with no compaction due | 10.1 | none |
+| Another program takes 1.5 GB of the disk, so all shards are over their tolerance at once | 12.2 over 50 s, and **21 to 26 for ten of them** | none |
+| The next 40 s, with no skew and compaction keeping up | 11.1 | none |
+
+So steady compaction did not show in the tail, but catching up did. We did not find out whether by the faster pace or by the freeing of files.
+A killed node was confirmed again about a second after its start. But in the first five seconds of traffic after a restart of every node, write p99 was 150 to 250 ms, and we do not know why.
+
+`BenchmarkCutAndDrain` at full size used 4,498 MB of disk before the 20-minute cut, 5,791 at its end, 5,995 at most in the drain, and 5,134 afterwards.
+
 ## What went wrong
 
 - **A compaction that never ended**, in a test with tiny sizes. A step wrote less than what counted as a small segment, so each sweep of small segments made as many new ones.
 - **A compaction that found the disk full kept its segments**, and tried again every second. A test that fails each operation in turn found it.
+- **Touching a block's runs ahead of the search**, so that their misses of the processor's cache overlap, gained nothing: a get took 5.1 and 4.6 µs, against 4.9 and 4.5 without. It was not kept.
 - **A wrong guess.** `TestADamagedFileIsHealed` failed, and we supposed that the damage lay in bytes that nobody reads. So a start now checks every file in the
   background, which is worth having: damage to dead bytes is healed by a sweep, with no snapshot. But the case that failed again was the Raft log's. A flipped bit in a record's *length* hid
   the good records after it, so the damage passed for a torn end and nobody was told. The log now looks for a good record at every offset nearby.
