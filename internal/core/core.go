@@ -55,8 +55,9 @@ type Config struct {
 	SnapshotPieceBytes int
 
 	Traffic func() *pb.NodeTraffic
-	// Busy, if set, returns the processor time that the node has used so far, divided by its cores.
-	Busy func() time.Duration
+	// Busy, if set, returns the processor time that the node has used so far, divided by its cores. LoopBusy
+	// comes with it, and returns the time for which the loop has been at work.
+	Busy, LoopBusy func() time.Duration
 }
 
 // Core is a running node, less its listeners.
@@ -103,7 +104,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	r.Start(host, failover.New(m, d, l, r))
 	core := &Core{host: host, directory: d, lease: l, router: r}
 	if c.Busy != nil {
-		d.SetUsage(func() directory.Usage { return core.usage(c.Busy()) })
+		d.SetUsage(func() directory.Usage { return core.usage(c.Busy(), c.LoopBusy()) })
 	}
 	d.SetAlone(core.alone)
 	d.Start(host)
@@ -113,8 +114,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 // readsPerEntry is about how many reads cost a replica as much as one entry of either log, from the wire to the disk.
 const readsPerEntry = 3
 
-func (c *Core) usage(busy time.Duration) directory.Usage {
-	u := directory.Usage{Busy: busy, CatchingUp: c.router.Mirror.Backlogged(), Shards: map[uint32]directory.ShardUsage{}}
+func (c *Core) usage(busy, loop time.Duration) directory.Usage {
+	u := directory.Usage{Busy: busy, Loop: loop, CatchingUp: c.router.Mirror.Backlogged(), Shards: map[uint32]directory.ShardUsage{}}
 	for s := range c.router.Copies {
 		// A replica that is not ready may yet take a snapshot, whose entries were no work of this node's.
 		if s.Status().Ready {

@@ -119,7 +119,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
-		Traffic: n.traffic.read, Busy: usage.PerCore(),
+		Traffic: n.traffic.read, Busy: usage.PerCore(), LoopBusy: p.LoopBusy,
 	})
 }
 

@@ -36,8 +36,8 @@ type balance struct {
 }
 
 type window struct {
-	work []float64 // by shard
-	busy map[string]float64
+	work       []float64          // by shard
+	busy, loop map[string]float64 // by node
 }
 
 // watchLoad keeps the nodes' loads from the windows in which the region was steady.
@@ -53,15 +53,16 @@ func (st *steward) watchLoad(now machine.Instant) {
 	if b.movingSince != 0 {
 		b.lastMove, b.movingSince = now.Sub(b.movingSince), 0
 	}
-	w := window{work: make([]float64, st.config.Shards), busy: map[string]float64{}}
+	w := window{work: make([]float64, st.config.Shards), busy: map[string]float64{}, loop: map[string]float64{}}
 	for _, n := range st.goal.nodes {
 		load := st.contacts[n.Name].load
-		w.busy[n.Name] = load.Busy
+		w.busy[n.Name], w.loop[n.Name] = load.Busy, load.Loop
 		for _, s := range load.Shards {
 			w.work[s.Shard] += s.Work
 		}
 	}
 	b.windows, b.unread = append(latest(b.windows, longestPatience-loadWindow), w), true
+	st.shareLeaders()
 }
 
 func latest(windows []window, span time.Duration) []window {

@@ -13,6 +13,8 @@ import (
 type Usage struct {
 	// Busy is the processor time that it has used, divided by its cores.
 	Busy time.Duration
+	// Loop is the time for which its loop has been at work.
+	Loop time.Duration
 	// CatchingUp says that either region is working off a backlog now.
 	CatchingUp bool
 	Shards     map[uint32]ShardUsage
@@ -45,6 +47,7 @@ func (g *gauge) measure(now machine.Instant) *directorypb.Load {
 		return nil
 	}
 	load := &directorypb.Load{Busy: float64(g.last.Busy-before.Busy) / float64(elapsed), CatchingUp: before.CatchingUp || g.last.CatchingUp}
+	load.Loop = float64(g.last.Loop-before.Loop) / float64(elapsed)
 	for _, id := range slices.Sorted(maps.Keys(g.last.Shards)) {
 		is := g.last.Shards[id]
 		if was, ok := before.Shards[id]; ok && is.Work >= was.Work {

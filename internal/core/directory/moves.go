@@ -26,6 +26,7 @@ type goal struct {
 	nodes  []placement.Node
 	groups [][]string // in the chart's order
 	since  machine.Instant
+	dealt  bool // some cell has several leaders (leaders.go)
 }
 
 func (st *steward) aim() {

@@ -33,6 +33,7 @@ type loop struct {
 	// The rest belongs to the loop's goroutine.
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
+	busy      time.Duration
 	alarm     *clock.Alarm
 	alarmAt   machine.Instant
 }
@@ -84,6 +85,9 @@ func (l *loop) Handle(topic machine.Topic, receive func(machine.Sender, []byte))
 
 func (l *loop) After(d time.Duration, f func()) { l.timers.add(clock.Now().Add(max(d, 0)), f) }
 
+// LoopBusy returns the time that the turns so far have taken. It runs on the loop.
+func (l *loop) LoopBusy() time.Duration { return l.busy }
+
 func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
@@ -112,6 +116,7 @@ func (l *loop) run() {
 		}
 
 		now := clock.Now()
+		l.busy += now.Sub(began)
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
 		l.rest(now)
 	}

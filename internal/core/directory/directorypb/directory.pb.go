@@ -1110,8 +1110,10 @@ type Load struct {
 	// The share of its cores' time that it used.
 	Busy float64 `protobuf:"fixed64,1,opt,name=busy,proto3" json:"busy,omitempty"`
 	// Either region is working off a backlog, so the figures say little about the clients.
-	CatchingUp    bool         `protobuf:"varint,2,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	Shards        []*ShardLoad `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	CatchingUp bool         `protobuf:"varint,2,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	Shards     []*ShardLoad `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The share of the time that its loop was at work.
+	Loop          float64 `protobuf:"fixed64,4,opt,name=loop,proto3" json:"loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1167,13 @@ func (x *Load) GetShards() []*ShardLoad {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Load) GetLoop() float64 {
+	if x != nil {
+		return x.Loop
+	}
+	return 0
 }
 
 type ShardLoad struct {
@@ -1823,12 +1832,13 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
 	"\traft_term\x18\x05 \x01(\x04R\braftTerm\x12\x16\n" +
-	"\x06voters\x18\x06 \x03(\tR\x06voters\"r\n" +
+	"\x06voters\x18\x06 \x03(\tR\x06voters\"\x86\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12\x1f\n" +
 	"\vcatching_up\x18\x02 \x01(\bR\n" +
 	"catchingUp\x125\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1d.homeport.directory.ShardLoadR\x06shards\"K\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1d.homeport.directory.ShardLoadR\x06shards\x12\x12\n" +
+	"\x04loop\x18\x04 \x01(\x01R\x04loop\"K\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x01R\x04work\x12\x14\n" +

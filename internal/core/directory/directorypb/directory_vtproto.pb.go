@@ -395,6 +395,7 @@ func (m *Load) CloneVT() *Load {
 	r := new(Load)
 	r.Busy = m.Busy
 	r.CatchingUp = m.CatchingUp
+	r.Loop = m.Loop
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardLoad, len(rhs))
 		for k, v := range rhs {
@@ -1642,6 +1643,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Loop != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Loop))))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2643,6 +2650,9 @@ func (m *Load) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Loop != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5211,6 +5221,17 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loop", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Loop = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
