@@ -48,8 +48,8 @@ We had no large machines to try it on. So it was run on the two-core ones, with 
 
 | Write p99, ms; missed | One leader | Dealt out |
 |---|---|---|
-| 45,000 writes a second | 69, 35; none | 3,818, 29, 46; 15% in the first |
-| 65,000 | 4,162, 864; 2.6%, 0.03% | 3,572, 295, 342; 17% in the first |
+| 45,000 writes a second | 69, 35, 105; none | 3,818, 29, 46; 15% in the first |
+| 65,000 | 4,162, 864, 3,342; 2.6%, 0.03%, 7.8% | 3,572, 295, 342; 17% in the first |
 
 The first run with dealing was overloaded from its first seconds, well before anything was dealt out at 18 s. The other two held a load that one leader shed.
 The gain should be greater where cores are spare, but **that was not measured**, and neither was the collapse on eight-core machines seen again.
