@@ -31,6 +31,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 
 - [The slowest percent of writes](the-slowest-percent.md): where it came from, on separate machines
 - [One leader a cell](one-leader-a-cell.md): a third of the packets and syncs; BBR; and trying to give Go priorities
+- [The cost of a packet](the-cost-of-a-packet.md): plain frames for the Go client, a cheaper clock, and a gap that the node asks for
 - [Imports, long pages and the loop](imports-and-the-loop.md): starved by admission; what left the loop; three loops for a cell
 - [Handing over](handing-over.md): when one machine's link is bad, and where the half-second requests came from
 - [Interrupted changes of members](interrupted-changes-of-members.md): five ways to elect nobody, a leader long gone, and a forged record
