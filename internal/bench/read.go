@@ -64,13 +64,25 @@ func (rd *read) series() results.Series {
 	return results.TokenRead
 }
 
+// countsIn returns the region whose read this was. One that went around a dead machine is still its own region's.
+// One that the client sent straight to the other region, or that ended there in a refusal, is that region's.
+//
+// But an owner that is up must serve its own tokens, even in a cut. If it fails to, the client also tries the other
+// region, whose not_caught_up would then pass for an expected refusal.
+func (rd *read) countsIn(result client.Result) pb.Region {
+	refused := result.Err.GetCode().Passing()
+	switch {
+	case refused && rd.series() == results.TokenRead && rd.run.up(rd.region):
+		return rd.region
+	case refused || result.Attempts == 1:
+		return rd.answeredIn(result)
+	}
+	return rd.region
+}
+
 func (rd *read) answered(result client.Result) {
 	defer rd.run.unanswered.Add(-1)
-	// A read that went around a dead machine is still its own region's. One that the client sent
-	// straight to the other region, or that ended there in a refusal, is that region's.
-	if result.Attempts == 1 || result.Err.GetCode().Passing() {
-		rd.region = rd.answeredIn(result)
-	}
+	rd.region = rd.countsIn(result)
 	switch refusal := result.Err; {
 	case rd.limit > 0 && refusal == nil:
 		rd.record(results.List, served, "")

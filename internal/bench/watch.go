@@ -28,6 +28,12 @@ func (r *run) watch(ctx context.Context, region pb.Region) {
 	}
 }
 
+// up reports whether a region was serving, and not deposed, when it was last asked.
+func (r *run) up(region pb.Region) bool {
+	own, other := r.statuses[region].Load(), r.statuses[region.Other()].Load()
+	return own.GetState() == "serving" && own.Deposed != region && other.GetDeposed() != region
+}
+
 // alone reports whether a region has taken over, and finished doing so.
 func alone(s *pb.StatusResponse) bool {
 	return s.GetState() == "serving" && s.Deposed == s.Region.Other() && s.ShardsSilent == 0 && s.TenantsOwned == s.Tenants
