@@ -17,6 +17,8 @@ type sending struct {
 	timed   bool
 	inDoubt bool // an attempt may have been applied
 	sentFar bool
+	// quietAt is when no attempt that is in doubt can still be on its way, and repeatedAt when the write was last repeated.
+	quietAt, repeatedAt time.Duration
 }
 
 func (s *sending) dispatch() {
@@ -35,15 +37,13 @@ func (s *sending) answered(result client.Result) {
 	if s.far() {
 		series = results.FarWrite
 	}
-	// The key is judged before the condition, so no earlier attempt was applied either.
+	if refusal.OutcomeUnknown {
+		s.inDoubt, s.quietAt = true, s.run.now()+answerTimeout
+	}
 	if refusal.Code == pb.Code_CODE_PRECONDITION_FAILED && w.If != nil {
-		if s.timed {
-			s.record(series, conditionFailed, "")
-		}
-		s.end(func() { w.conditionFailed = true })
+		s.failCondition(series)
 		return
 	}
-	s.inDoubt = s.inDoubt || refusal.OutcomeUnknown
 	mayPass := refusal.Code.Passing() || refusal.Code == pb.Code_CODE_DISK_FULL
 	if s.timed {
 		s.refuse(series, refusal)
@@ -52,22 +52,38 @@ func (s *sending) answered(result client.Result) {
 	}
 	s.timed = false
 	if s.inDoubt && mayPass {
-		s.settleLater()
+		s.settleAfter(min(max((s.run.now()-s.intended)/4, 100*time.Millisecond), 5*time.Second))
 	} else {
 		s.end(func() {})
 	}
 }
 
-// settleLater repeats a write that the buyer gave up on, until an answer says where it stands.
-func (s *sending) settleLater() {
+// failCondition handles a condition that was found false. The key is judged first, so no earlier attempt had been applied.
+//
+// One may be yet, though. An ETag never comes back, but absence does: the first attempt waits at a busy node, the
+// record is inserted, the retry fails, the record is deleted, and the first attempt is applied.
+func (s *sending) failCondition(series results.Series) {
+	if s.timed {
+		s.record(series, conditionFailed, "")
+	}
+	s.timed = false
+	if s.write.If.Version == oracle.Absent && s.repeatedAt < s.quietAt {
+		s.settleAfter(s.quietAt - s.run.now())
+		return
+	}
+	s.end(func() { s.write.conditionFailed = true })
+}
+
+// settleAfter repeats a write that the buyer gave up on, until an answer says where it stands.
+func (s *sending) settleAfter(pause time.Duration) {
 	r := s.run
 	if r.now() > r.Workload.Length()+r.Patience {
 		return
 	}
 	r.unanswered.Add(1)
-	time.AfterFunc(min(max((r.now()-s.intended)/4, 100*time.Millisecond), 5*time.Second), func() {
+	time.AfterFunc(pause, func() {
 		defer r.unanswered.Add(-1)
-		s.region = s.tenant.owner()
+		s.region, s.repeatedAt = s.tenant.owner(), r.now()
 		s.send(s.write.request, s.answered)
 	})
 }
