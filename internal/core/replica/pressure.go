@@ -46,11 +46,17 @@ func (h *Host) probeDisk() {
 	}
 	h.probing = true
 	was, stats := p, engine.Stats{}
+	var exhausted error
 	h.offLoop(func() error {
 		stats = h.store.Engine().Stats()
 		p.Debt, p.Strained = stats.Debt, stats.Debt >= engine.StrainedDebt
-		return h.tendRoom(&p)
+		err := h.tendRoom(&p)
+		if p.OnReserve && !was.OnReserve {
+			exhausted = h.reserve.demandRoom()
+		}
+		return err
 	}, func(err error) {
+		h.must(exhausted, "starting on the reserve")
 		if err != nil {
 			h.m.Log().Warn("could not look after the room on the disk", "error", err)
 		}

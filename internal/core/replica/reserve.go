@@ -19,7 +19,9 @@ import (
 
 const (
 	mostReserveBytes = 256 << 20
-	reserveNote      = "This file holds room on the disk, for Homeport to start in should the disk fill. du shows how much.\n"
+	// leastRoomBytes is what a node must be able to write once it has started on its reserve.
+	leastRoomBytes = 1 << 20
+	reserveNote    = "This file holds room on the disk, for Homeport to start in should the disk fill. du shows how much.\n"
 	// onReserveHandicap outweighs any other, since such a leader refuses every client's write.
 	onReserveHandicap = 1 << 16
 )
@@ -41,6 +43,18 @@ func releaseReserve(f *folder, memoryBytes int64) (*reserve, error) {
 	}
 	// Some file systems free nothing until the removal is durable.
 	return r, errors.Join(err, durable.SyncFolder(f.fs, f.dir))
+}
+
+// demandRoom fails if the disk has no room even without the reserve. Opening the store and the log writes
+// nothing, so the node would otherwise seem well, and end at its first vote: minutes later if its peers are
+// down, and just when the operator who has mended those needs it for a majority.
+func (r *reserve) demandRoom() error {
+	err := r.take(leastRoomBytes)
+	_ = r.folder.fs.Remove(r.folder.path(reserveFile)) // or the next start will
+	if noRoom(err) {
+		return err
+	}
+	return nil // some file systems cannot hold room, and any other fault will show in the next write
 }
 
 // renew takes the reserve if it is not held, and reports whether the disk cannot spare it. It is a
