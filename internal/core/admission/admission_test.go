@@ -347,3 +347,24 @@ func TestAModestImportIsNotBlamedForWhatItDidNotDo(t *testing.T) {
 		t.Errorf("its p99 was %v, and %d were shed", imports.p99(), imports.shed)
 	}
 }
+
+func TestADrainYieldsToTheOtherRegionsClients(t *testing.T) {
+	n := newNode()
+	n.roundTrip = 20 * time.Millisecond // so that the window limits the drain, and the pipeline does not
+	drain, writing := n.drain(), true
+	var live func()
+	live = func() {
+		if writing {
+			n.Live.Begin(64)
+			n.work(64, func() { n.Live.End(64) })
+			n.world.After(200*time.Millisecond, live)
+		}
+	}
+	live()
+	n.settle(drain)
+	yielding := drain.served()
+	writing = false
+	if n.settle(drain); yielding < capacity/8 || yielding > drain.served()/2 {
+		t.Errorf("it drained %d a second beside their writes, and %d once they had stopped", yielding, drain.served())
+	}
+}

@@ -11,6 +11,11 @@ const (
 	// 6 ms, and more was no faster for its price. The least is one batch of the link.
 	shareTime                  = 2500 * time.Microsecond
 	leastShare, mostShare Cost = 64, 256
+	// remoteShares is for a node whose clients are all in the other region, as in one that has just returned. They
+	// wait behind none of its work, but their own nodes read and send the backlog, and answer what is passed on.
+	remoteShares = 2
+	// remoteQuiet is long, since during a drain their writes count as live only once they would fill a batch.
+	remoteQuiet = time.Second
 	// strainedSlowing is how many times slower it goes while the store falls behind, which rounds do not show.
 	strainedSlowing = 4
 	// longestRest keeps a round that was stalled from being multiplied.
@@ -22,20 +27,26 @@ func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(
 
 func (c *Control) share() Cost { return min(c.appliedIn(shareTime), mostShare) }
 
-// window is what the lane may have under way. With no client to yield to, that is all that the node can do,
-// but never so much that a slow one would stay silent for long enough to lose its lead.
+// window is what the lane may have under way. With no client in either region to yield to, that is all that
+// the node can do, but never so much that a slow one would stay silent for long enough to lose its lead.
 func (l *Lane) window() Cost {
 	switch c := l.control; {
 	case !l.yields:
 		return c.window
 	case c.clientsWrite():
 		return c.share()
+	case c.remoteClientsWrite():
+		return remoteShares * c.share()
 	default:
 		return min(c.window, c.appliedIn(windowTime))
 	}
 }
 
 func (c *Control) clientsWrite() bool { return c.m.Now().Sub(c.wrote) < period }
+
+func (c *Control) remoteClientsWrite() bool {
+	return c.Live.began != 0 && c.m.Now().Sub(c.Live.began) < remoteQuiet
+}
 
 // rest holds the lane back after a piece of work that was larger than the share, such as a step of an undo.
 // Such a piece cannot be split, so one of eight shares is followed by a pause of seven times what it took.
