@@ -43,9 +43,13 @@ taken out of the router, on three seeds that kill a region:
 
 So the old simulator could not have found it. Its first 48 seeds on the mended code failed twice, and both were real: a refused read still cost as much as an answer, and a slow leader could apply
 a backlog for so long that it lost its lead. After those were mended, 72 seeds passed, and 239 of the next 240.
-**Seed 322, on `87998df`, is not mended:** while a region on empty disks was re-seeded, the survivor's leader stalled and handed over, the re-seed began again, and a read was missed in that second.
 
-## On six cores
+**Seed 322, on `87998df`,** missed a read while a region on empty disks was re-seeded. We blamed the re-seed, which had begun again, but that was a symptom. Until a node had a floor, all its
+reads were quorum reads. They swamped the survivor's leader, whose answers then came too late to set one. Since `a14aef6` one read at a time goes for the floor, and with that change alone the seed passes.
+Its trace showed a second fault: a read that met silence became a quorum read too. So when one of the survivor's nodes froze, reads that a follower could have answered were refused, 3 of 450 in the story that we then wrote.
+Since `0c1cb09` only a replica that declines sends a read to the leader. `internal/core/catchup_test.go` has a story for each fault, and each fails without its mend. Seeds 1 to 540 now pass.
+
+## On six cores, with Pebble
 
 `scripts/pinned 0-5 workloads/six-cores.json`
 
@@ -57,12 +61,34 @@ Other clusters ran on the machine's other cores, and on the same disk. The aims 
 | `944a4b8`, three runs | 8.3 to 10.1 | 0, 0, 0.019% | 0.57 | 94 to 247 |
 | `87998df`, eight runs, four at a time | 12.5 to 14.1 | none in five; 0.011, 0.023, 0.038% | 0.7 to 1.7; over 1.5 in three | 522 to 1,548 |
 
-**The outage is gone, but the aims are not met in every run.** Nearly all that is missed after the return is writes shed as `overloaded`. The last row's steady write p99 was already 144 to 204 ms, where the
+**The outage was gone, but the aims were not met in every run.** Nearly all that is missed after the return is writes shed as `overloaded`. The last row's steady write p99 was already 144 to 204 ms, where the
 others had 17 to 44, and we did not find out whether the neighbours or the code between the commits made it so. In the 20 s after the death up to 0.016% were missed, all of them token reads that were
 refused as `not_caught_up`, presumably for writes that had not left East.
 
 **Tried, and not kept:** holding the returning region to its share, where it now takes its whole window. In two runs of each, side by side on a busy host, write p99 after the return was 684 and 705 ms against
 1,065 and 1,597, and 0 and 0.026% were missed against 0 and 0.084%. But lag was normal only after 33 and 34 s, against 16 and 18. It did not meet the aims either, and on separate machines, where the
-returning region takes none of the survivor's cores, we expect it to cost more than it gives.
+returning region takes none of the survivor's cores, we expected it to cost more than it gives.
 
 A node with 1.4 GB was rebuilt in 30 and 41 s, under load and on one core. That path is unchanged; at that rate the full size's 4.3 GB would take 90 to 130 s, which was not measured.
+
+## On six cores, with segments
+
+The same command, four clusters at a time on a 32-core machine that ran nothing else. Rows that share a round ran side by side. Rounds differ more than rows do, so compare within one.
+
+| Round | The returning region's window | Missed, in any phase | Longest read, s | Lag is normal after, s | Write p99 after the return, ms | Read p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | Whole, `0c1cb09` | none | 0.87, 0.43 | 12.9, 13.2 | 729, 279 | 676, 241 |
+| 1 | Two shares | none | 0.93, 0.40 | 20.4, 19.0 | 125, 247 | 83, 142 |
+| 2 | Whole, `82fd261` | none | 0.74, 0.62 | 12.0, 12.9 | 395, 418 | 258, 204 |
+| 2 | Two shares | none | 0.40, 0.28 | 19.1, 18.6 | 232, 381 | 58, 82 |
+| 3 | Whole, `82fd261` | none | 0.40, 0.50 | 8.2, 8.1 | 102, 88 | 87, 62 |
+| 3 | Two shares | none | 0.24, 0.35 | 14.2, 14.7 | 55, 46 | 37, 25 |
+| 4 | **Two shares, as landed: `ae48147`** | none | 0.55, 0.37, 0.34, 0.54 | 20.0, 19.5, 18.5, 19.7 | 434, 311, 311, 354 | 373, 61, 79, 132 |
+
+**All sixteen runs meet the aims,** with either window, so the credit is not the window's. The store and the cost of a packet both changed since the last table, and these runs had no other neighbours.
+Of two more runs, on cores shared with a load average over 100, one missed nothing. The other missed 25,000 writes in 15 s while East was still dead; we suspect the shared disk, and did not see it again.
+
+**We kept two shares,** which gives some of the spare time to clients: in each pair the p99 of reads fell by 40% or more, and that of writes by 9 to 83%, for 6 s more of lag. A returning region has no clients' writes of its own, so it
+used to think that it had nobody to yield to. But the survivor reads and sends all that it takes. On 6 two-core machines, at a quarter of the size, a run with the whole window had a write p99 of 332 ms
+in the worst ten seconds after the return, and one token read took 1.5 s. Two shares have not been measured there. A cluster with no writes in either region still drains with its whole window.
+**The return is still rough:** write p99 is 3 to 28 times the steady one, for the phase as a whole.

@@ -8,8 +8,8 @@ where others took 4. Its flaw was that it took any slowness for its own fault. A
 and stayed there: in the first table below, it costs clients about as much as a drain five times as fast.
 
 **What replaced it** (`admission/share.go`). Catching up may have a small amount under way, and starts more as that is applied. It gets one share for each
-round of Raft, and a write waits behind one share at most. A busy node has longer rounds and so drains more slowly, with no controller. With no client writing,
-it has the node's whole window. Nothing of the deadlines is left. The old pacer was last in `5df0867`.
+round of Raft, and a write waits behind one share at most. A busy node has longer rounds and so drains more slowly, with no controller. With clients writing only in the other region
+it has [two shares](a-region-comes-back.md#on-six-cores-with-segments), and with none in either the node's whole window. Nothing of the deadlines is left. The old pacer was last in `5df0867`.
 
 All runs are of one cell a region, with each node held to one core (`NODE_CORES=... scripts/pinned`), on a machine that ran nothing but four such clusters. One core
 is harsher than the full size's two: a node's readers and its loop share it.
@@ -46,6 +46,16 @@ The run that failed ended with "the regions did not converge", with a minute's p
 
 **The aim of 1.5 times the steady p99 is missed, by both.** A drain costs about three times, and the share makes the bad time shorter and no milder. For stranded writes it is shorter
 and rougher. Even 64 entries a round doubled the p99, and the reads' too, so a smaller share would not meet the aim. We suspect checkpoints, and the token reads that cross the link meanwhile, but have not shown it.
+
+**With segments it is the same.** On `0c1cb09`, after a cut of 40 s at a quarter of the peak's rates, four clusters side by side drained 249,000 events. Steady write p99 was 13 to 15 ms.
+
+| Entries a round | Seconds to drain | Write p99 meanwhile, ms | In the 20 s after the heal, ms |
+|---|---|---|---|
+| 64 | 5.9 | 48 | 32 |
+| 128 | 4.9, 4.3 | 43, 56 | 30, 28 |
+| **256** | 2.9 | 74 | 30 |
+
+A smaller share uses up the 5 s that such a drain may take, is still three times steady, and leaves the 20 s as they were. So it stays at 256.
 
 ## What we got wrong
 
