@@ -32,6 +32,7 @@ func TestAttacks(t *testing.T) {
 		{"messages half sent", messagesHalfSent},
 		{"frames half sent", framesHalfSent},
 		{"frames left unread", framesLeftUnread},
+		{"endless pings", endlessPings},
 		{"uploads half sent", uploadsHalfSent},
 		{"large lists", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(256, list(hog, ""))) }},
 		{"large lists under the neighbour's token", func(a *assault) { a.flood(4, a.tokens["shop"], pause, batch(256, list(hog, ""))) }},
@@ -151,6 +152,13 @@ func framesHalfSent(a *assault) {
 func framesLeftUnread(a *assault) {
 	wire := append(hello(a.tokens[hog]), slices.Repeat(frames.Wrap(batch(64, list(hog, "")), false), 64)...)
 	a.from(32, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+// endlessPings sends empty batches in both protocols. As frames, they are nothing but zeros.
+func endlessPings(a *assault) {
+	wire := append(hello(a.tokens[hog]), make([]byte, 4<<20)...)
+	a.from(300, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+	a.flood(16, a.tokens[hog], 0, codec.Frame{})
 }
 
 func hello(token string) []byte {

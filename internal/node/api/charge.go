@@ -17,7 +17,7 @@ type accounts struct {
 	// bulky is the part of reading that went on bulky answers. A payer that is overdrawn is expected to want more of
 	// them. One whose reads were only slow is not: on a node that is short of processors, anybody's may be.
 	bulky quota.Time
-	// wasted is for requests that were refused at the door. A payer that is overdrawn is kept waiting.
+	// wasted is for padding, pings and requests that were refused at the door. A payer that is overdrawn is kept waiting.
 	wasted quota.Time
 	// These are for what the core does on this node and others, which cannot be timed from here. A payer that is
 	// far overdrawn is refused at the door. There are two, so that a tenant whose writes are shed can still read.
@@ -32,6 +32,11 @@ const (
 	refusedByteTime    = time.Nanosecond // for each byte of its weight
 	// To receive bytes of a batch that are in none of its requests.
 	paddingByteTime = 3 * time.Nanosecond
+	// To answer a ping. A stream may bring usualPings in a crowdPeriod, which is twice what the Go client can send.
+	// Each further one is priced far above its cost, so that a payer gets 200 of them a second.
+	usualPings      = 8
+	usualPingTime   = 30 * time.Microsecond
+	surplusPingTime = time.Millisecond
 	// To carry a request to the node that then sheds it.
 	shedTime     = 20 * time.Microsecond
 	shedByteTime = 5 * time.Nanosecond // for each byte of its weight

@@ -43,6 +43,7 @@ type exchange struct {
 
 	// These belong to the goroutine that receives.
 	readBatches periodCount
+	recentPings periodCount
 	slowUntil   machine.Instant // until when it leaves all reads to the workers
 
 	// sending is held while a message is taken from the queue and sent.
@@ -135,6 +136,7 @@ func (e *exchange) receive() {
 		case refusal != nil:
 		case len(encoded) == 0:
 			e.ping()
+			wasted += e.pingTime(caller)
 		default:
 			wasted += e.admit(caller, encoded)
 		}
@@ -199,6 +201,18 @@ func (e *exchange) ping() {
 	}}, false)
 }
 
+// pingTime counts a ping and returns its price. An application's usual pings are free: its clients all ping when
+// the node is slow, and to hold back their streams then would make the node seem dead.
+func (e *exchange) pingTime(caller *pb.Credential) time.Duration {
+	switch e.recentPings.add(e.server.now()); {
+	case e.recentPings.count > usualPings:
+		return surplusPingTime
+	case caller.Tenant != "":
+		return usualPingTime
+	}
+	return 0
+}
+
 // admit starts a batch's requests, and returns the time that went on those which it refused.
 //
 // To hold back an application's stream would stop all its tenants for one's flood. So an application answers
@@ -226,6 +240,9 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.D
 	}
 	if len(passes) == 0 {
 		e.worked()
+		if wasted > 0 {
+			wasted += loneRefusalTime // for the packets, which carried nothing else
+		}
 		return wasted
 	}
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)

@@ -91,6 +91,25 @@ func TestAFrameIsChargedAsItArrivesAndNoLonger(t *testing.T) {
 	}
 }
 
+// Each four bytes of zeros are a ping. The flood is priced at minutes, so a slow machine cannot fail this test.
+func TestAFloodOfPingsHoldsBackOnlyItsSender(t *testing.T) {
+	for flooder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
+		backend := answering(func(*pb.Request) *pb.Response { return record([]byte("1")) })
+		s, _ := start(t, backend)
+		flood, c := dialFrames(t, s, flooder), dialFrames(t, s, neighbour)
+		must(flood.Write(make([]byte, 10_000*frames.HeaderBytes)))
+		flood.send(get(1, "acme"))
+		time.Sleep(500 * time.Millisecond)
+		if backend.submitted.Load() > 0 {
+			t.Errorf("the node read 10,000 pings of the token %q at once", flooder)
+		}
+		c.send(get(1, "acme"))
+		if batch, refusal := c.receive(); len(batch.GetResponses()) != 1 || batch.Responses[0].GetGet() == nil {
+			t.Errorf("the neighbour got %v and %v", batch, refusal)
+		}
+	}
+}
+
 // pausing is a backend whose answers so far are not all that it has, until a test says so.
 type pausing struct {
 	*script
