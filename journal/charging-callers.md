@@ -80,3 +80,11 @@ while 37% and 4% were shed. We suspected that the queue had formed in the socket
 still refusing 10 s after the end, and the new code's last refusal was after 4 s. That needs a run with several generators.
 
 Not done: a write or a waiting read that has reached the core is dropped when its `timeout_ms` or its time is up, but not merely because its connection has closed.
+
+## Pings (2027-01-04)
+
+An independent check found that pings had no price. A frame of four zero bytes is one, so 300 connections that streamed zeros under one tenant's token kept every processor busy.
+A neighbour's write had a p50 of 551 ms when we repeated it, and of 2 ms once pings were charged to the account of wasted time (one run each, on a busy machine).
+
+We did not try one price for all pings. An application's clients all ping when a node is slow, and holding them back then would make it seem dead. So a stream's first eight in a
+quarter of a second are free to an application and cheap to a tenant, and each further one costs a millisecond.
