@@ -78,6 +78,14 @@ taken over in turn before they crossed the link, written again, and then been re
 and a retry of an undone write passed for what the later ones built on. With a delete in that place the item had no conflict at all, as `TestASalvageKeepsTwoBranchesApart` shows.
 A salvage now keeps the term that first stranded an entry, as a rejoin always did.
 
+## One branch filed as two
+
+Seed 5204909, one of 30,000, was the reverse. West filed the first piece of East's salvage, took over again, and filed the rest under its new term.
+We first blamed the checker, since the replay that it complained of was right: it followed the retry of an earlier write of the same branch. But once the checker
+joined the halves, it found items that said `earlier` of records that West had written afresh. The second half was judged from where the first ended, and with a delete
+in that place an item had no conflict at all, as `TestATakeoverAmidASalvageLeavesABranchWhole` shows. So we left the checker as it was. A salvage now says whether the entry
+before each piece is still in force, and if the survivor has already filed that entry, the piece goes under the same term.
+
 ## Programs that know only of writes
 
 Listing creations among the writes broke the audit as it was at `aaf5576`, which takes every item for a write and compares their number with `stranded_writes`. So a listing has

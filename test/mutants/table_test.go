@@ -57,8 +57,13 @@ var mutants = []mutant{
 	},
 	{
 		"salvage the writes of two takeovers as one branch",
-		[]edit{{"shard/reseed.go", "cmp.Or(s.StrandedBy, a.Term)", "cmp.Or(a.Term, s.StrandedBy)"}},
+		[]edit{{"shard/reseed.go", "cmp.Or(s.StrandedBy, branch)", "cmp.Or(a.Term, s.StrandedBy, branch)"}},
 		catcher{"internal/core/shard", "TestASalvageKeepsTwoBranchesApart"},
+	},
+	{
+		"split a branch where a takeover interrupts its salvage",
+		[]edit{{"shard/reseed.go", "branch = previous.Term", "branch = a.Term"}},
+		catcher{"internal/core/shard", "TestATakeoverAmidASalvageLeavesABranchWhole"},
 	},
 	{
 		"leave a stranded creation out of the ledger",

@@ -41,7 +41,8 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 		log, undos := r.view.Log(origin), r.undoReader(s.region)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		by, through := log.StrandedBy(first)
-		salvage.StrandedBy = uint64(by)
+		previousBy, _ := log.StrandedBy(first - 1)
+		salvage.StrandedBy, salvage.FollowsInForce = uint64(by), previousBy == 0
 		for i, raw := range r.entries(origin, first, through, UndoStepEntries, pieceBytes) {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
@@ -58,20 +59,27 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 }
 
 // salvage files the deposed shard's entries, each once however often it is sent.
+//
+// A branch keeps the term under which its filing began. Say West files half of East's writes, takes over
+// again, and files the rest under its new term. They would seem to have left their tenants' orders only
+// where the first half ends, and a replay would overlook what West wrote before that point.
 func (c *change) salvage(s *shardpb.Salvage) Result {
 	a := c.account
 	if s.Term != a.Term || !a.CutOpen() || !a.Writable() || !s.Origin.Valid() {
 		return refusedBatch("no re-seed is under way in that term")
 	}
 	var filed filing
-	log, follows, news := a.Log(s.Origin), s.Follows, false
+	log, follows, branch, news := a.Log(s.Origin), s.Follows, a.Term, false
 	for i, e := range s.Entries {
 		p := stamped(s.Origin, s.First+uint64(i), e)
+		if previous := log.StrandingOf(follows, p.Offset-1); previous != nil && (i > 0 || s.FollowsInForce) {
+			branch = previous.Term
+		}
 		if log.StrandingOf(p.Incarnation, p.Offset) == nil && !log.Has(p.Incarnation, p.Offset) {
 			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
 				c.keepSalvaged(e.CloneVT())
 			}
-			c.fileReceived(&filed, p, ownership.Term(cmp.Or(s.StrandedBy, a.Term)), e)
+			c.fileReceived(&filed, p, ownership.Term(cmp.Or(s.StrandedBy, branch)), e)
 			news = true
 		}
 		follows = p.Incarnation

@@ -170,3 +170,26 @@ func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
 		t.Fatalf("a replay would undo the retried delete: %v", put)
 	}
 }
+
+// East's second write builds on its first, and so knows nothing of West's delete, whichever term files it.
+func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
+	east, west := twins(t)
+	east.put("b", "1")
+	west.takeOver()
+	west.put("a", "")
+	east.takeOverIn(3)
+	east.put("a", "1")
+	west.takeOverIn(4)
+	east.beginSalvage(west)
+	firstPiece, _ := east.ReadSalvage(east.region, east.State().Common+1)
+	west.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: firstPiece}})
+	if filed := len(west.ledger()); filed != 1 {
+		t.Fatalf("the first piece filed %d writes, want 1", filed)
+	}
+	west.takeOverIn(5)
+	east.beginSalvage(west)
+	east.salvageTo(west)
+	if put := west.ledger()[1]; put.Conflict != conflictWritten {
+		t.Fatalf("a replay would undo the delete: %v", put)
+	}
+}

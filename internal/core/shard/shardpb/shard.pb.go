@@ -1131,9 +1131,11 @@ type Salvage struct {
 	// Whose log they are of: its own, or that of a ruler that came back from old disks.
 	Origin homeportv1.Region `protobuf:"varint,5,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
 	// The earlier takeover that had already stranded them all, if one had.
-	StrandedBy    uint64 `protobuf:"varint,6,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StrandedBy uint64 `protobuf:"varint,6,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
+	// The entry before the first is still in force in the shard that is re-seeded, so these build on it.
+	FollowsInForce bool `protobuf:"varint,7,opt,name=follows_in_force,json=followsInForce,proto3" json:"follows_in_force,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Salvage) Reset() {
@@ -1206,6 +1208,13 @@ func (x *Salvage) GetStrandedBy() uint64 {
 		return x.StrandedBy
 	}
 	return 0
+}
+
+func (x *Salvage) GetFollowsInForce() bool {
+	if x != nil {
+		return x.FollowsInForce
+	}
+	return false
 }
 
 // Seed is a piece of the ruler's snapshot.
@@ -2802,7 +2811,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\">\n" +
 	"\bUndoStep\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\xcc\x01\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\xf6\x01\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
@@ -2810,7 +2819,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12+\n" +
 	"\x06origin\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x1f\n" +
 	"\vstranded_by\x18\x06 \x01(\x04R\n" +
-	"strandedBy\"\xa5\x01\n" +
+	"strandedBy\x12(\n" +
+	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +

@@ -451,6 +451,7 @@ func (m *Salvage) CloneVT() *Salvage {
 	r.Follows = m.Follows
 	r.Origin = m.Origin
 	r.StrandedBy = m.StrandedBy
+	r.FollowsInForce = m.FollowsInForce
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -2094,6 +2095,16 @@ func (m *Salvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsInForce {
+		i--
+		if m.FollowsInForce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.StrandedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedBy))
@@ -4044,6 +4055,9 @@ func (m *Salvage) SizeVT() (n int) {
 	}
 	if m.StrandedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrandedBy))
+	}
+	if m.FollowsInForce {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6883,6 +6897,26 @@ func (m *Salvage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsInForce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12636,6 +12670,26 @@ func (m *Salvage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsInForce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
