@@ -88,3 +88,16 @@ A neighbour's write had a p50 of 551 ms when we repeated it, and of 2 ms once pi
 
 We did not try one price for all pings. An application's clients all ping when a node is slow, and holding them back then would make it seem dead. So a stream's first eight in a
 quarter of a second are free to an application and cheap to a tenant, and each further one costs a millisecond.
+
+The same check sent all but nine bytes of an 8 MiB frame on hundreds of connections, and opened others as those were closed. A batch that is cut short is now charged to a tenant as
+padding is, which holds back its next streams. Three runs each, against one node with 512 MiB:
+
+| Connections | | Runs with a neighbour's request failed | Its slowest get | Peak memory, MiB |
+|---|---|---|---|---|
+| 400 | Before | 2 | 0.6 to 1.7 s | 536, 565, 646 |
+| 400 | After | 0 | 0.4 to 0.9 s | 500, 647, 658 |
+| 1,500, straight after those | Before | 2 | 2.5 to 5.6 s | 662, 744, 877 |
+| 1,500, straight after those | After | 0 | 0.3 to 0.4 s | 483, 484, 484 |
+
+Not mended: the first wave arrives before anything is charged, and can still pass the budget by more than a quarter. An application's token is not charged, since one broken
+connection would delay all its tenants. And 900 gRPC streams of whole padded batches still take a neighbour's write to a p50 of 0.4 s.

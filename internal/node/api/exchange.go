@@ -122,6 +122,7 @@ func (e *exchange) receive() {
 			e.close()
 			return
 		} else if err != nil {
+			e.chargeUnfinished(len(frame))
 			e.end(err)
 			return
 		}
@@ -150,6 +151,14 @@ func (e *exchange) receive() {
 		if refusal != nil {
 			e.end(refusal)
 		}
+	}
+}
+
+// chargeUnfinished charges a tenant for a batch that was cut short, as for padding. One whose connections are closed
+// for the memory that they hold could otherwise open others at once, and fill those for nothing.
+func (e *exchange) chargeUnfinished(bytes int) {
+	if caller, refusal := e.server.caller(e.ctx); refusal == nil && caller.Tenant != "" {
+		e.server.time.wasted.Charge(quota.PayerOf(caller.Name, caller.Tenant), time.Duration(bytes)*paddingByteTime, e.server.now())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -107,6 +108,17 @@ func TestAFloodOfPingsHoldsBackOnlyItsSender(t *testing.T) {
 		if batch, refusal := c.receive(); len(batch.GetResponses()) != 1 || batch.Responses[0].GetGet() == nil {
 			t.Errorf("the neighbour got %v and %v", batch, refusal)
 		}
+	}
+}
+
+func TestATenantPaysForAFrameThatItCutsShort(t *testing.T) {
+	s, _ := start(t, &script{})
+	c, began := dialFrames(t, s, tenantToken), s.now()
+	must(c.Write(frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]))
+	must(0, c.Conn.(*net.TCPConn).CloseWrite())
+	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
+	if s.time.wasted.Overdraft(quota.PayerOf("shop", "acme"), began) == 0 {
+		t.Error("3 MiB were received for nothing, and the tenant's next stream would not be held back")
 	}
 }
 
