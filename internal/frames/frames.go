@@ -41,6 +41,9 @@ func Wrap(message []byte, isError bool) []byte {
 	return Seal(append(make([]byte, HeaderBytes, HeaderBytes+len(message)), message...), isError)
 }
 
+// Length returns the length that a frame's header announces.
+func Length(header []byte) int { return int(binary.BigEndian.Uint32(header) &^ errorBit) }
+
 // TooLongError is returned for a frame that is longer than its reader allows.
 type TooLongError struct{ Most int }
 

@@ -60,10 +60,11 @@ type connection struct {
 
 	spared atomic.Bool
 
-	mu     sync.Mutex
-	held   int
-	closed bool
-	user   string // the last credential that it showed, or empty for a stranger
+	mu      sync.Mutex
+	held    int
+	closed  bool
+	user    string // the last credential that it showed, or empty for a stranger
+	onClose func() // if set, must not block
 }
 
 // listen has a listener's connections counted, each as at least so many bytes.
@@ -130,6 +131,15 @@ func (c *connection) usedBy(credential string) {
 	c.endGrace()
 }
 
+// whenClosed has f called when the connection is closed or evicted, for a goroutine that is not reading and would not notice.
+func (c *connection) whenClosed(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.onClose = f; c.closed {
+		f()
+	}
+}
+
 func (c *connection) Close() error {
 	c.table.mu.Lock()
 	c.forget()
@@ -143,6 +153,9 @@ func (c *connection) forget() {
 	defer c.mu.Unlock()
 	c.table.held.Add(-int64(c.held))
 	c.held, c.closed = 0, true
+	if c.onClose != nil {
+		c.onClose()
+	}
 	c.endGrace()
 	delete(c.table.all, c)
 }

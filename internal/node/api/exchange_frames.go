@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
@@ -24,6 +25,9 @@ const lingerTime = time.Second
 // frameWire is a connection that carries one exchange in the frame protocol of package frames.
 type frameWire struct {
 	*securedConnection
+	intake *intake
+	payer  quota.Payer
+	wanted context.Context // ends with the exchange or the connection
 
 	reading sync.Mutex
 	reader  *bufio.Reader
@@ -36,7 +40,9 @@ type frameWire struct {
 func (s *Server) serveFrames(c *securedConnection) {
 	defer c.raw.Close()
 	defer context.AfterFunc(s.stopped, func() { _ = c.raw.Close() })()
-	f := &frameWire{securedConnection: c, reader: bufio.NewReaderSize(c, keptFrameBytes)}
+	wanted, abandon := context.WithCancel(s.stopped)
+	c.raw.whenClosed(abandon)
+	f := &frameWire{securedConnection: c, intake: s.intake, wanted: wanted, reader: bufio.NewReaderSize(c, keptFrameBytes)}
 	token, err := f.hello(s)
 	if err == nil {
 		err = c.SetDeadline(time.Time{})
@@ -44,6 +50,7 @@ func (s *Server) serveFrames(c *securedConnection) {
 	if err == nil {
 		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw)
 	}
+	abandon()
 	if _, broken := errors.AsType[net.Error](err); !broken {
 		f.sayFarewell(err)
 	}
@@ -59,18 +66,28 @@ func (f *frameWire) hello(s *Server) (auth.Hash, error) {
 		return auth.Hash{}, err
 	}
 	f.consumed(len(header))
-	token, _, refusal := s.authenticate(f.raw, string(header))
+	token, caller, refusal := s.authenticate(f.raw, string(header))
 	if refusal != nil {
 		return token, refusal
 	}
+	f.payer = quota.PayerOf(caller.Name, caller.Tenant)
 	return token, nil
 }
 
-func (f *frameWire) receive(batch *codec.Frame) error { return f.read(batch, limits.BatchBytes) }
-
-func (f *frameWire) read(frame *codec.Frame, most int) error {
+// receive makes no room for a large frame until the intake has let it in.
+func (f *frameWire) receive(batch *codec.Frame) error {
 	f.reading.Lock()
 	defer f.reading.Unlock()
+	header, err := f.reader.Peek(frames.HeaderBytes)
+	if err != nil || frames.Length(header) <= smallFrameBytes || frames.Length(header) > limits.BatchBytes {
+		return f.read(batch, limits.BatchBytes) // which meets the same error, if there was one
+	}
+	// A client that died in the middle of a frame would otherwise keep its payer's room from the others.
+	defer time.AfterFunc(limits.TransferTime, func() { _ = f.raw.Close() }).Stop()
+	return f.intake.reserve(f.wanted, f.payer, frames.Length(header), func() error { return f.read(batch, limits.BatchBytes) })
+}
+
+func (f *frameWire) read(frame *codec.Frame, most int) error {
 	isError, err := frames.Read(f, (*[]byte)(frame), most)
 	if _, tooLong := errors.AsType[frames.TooLongError](err); tooLong || isError {
 		return validate.TooLarge("a frame may take %d bytes", most)

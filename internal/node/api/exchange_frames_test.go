@@ -170,3 +170,26 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAPayersUnfinishedFramesWaitTheirTurn(t *testing.T) {
+	for hoarder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
+		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+		frame := frames.Wrap(make([]byte, limits.BatchBytes), false)
+		for range 2 * s.connections.limit / limits.BatchBytes {
+			go dialFrames(t, s, hoarder).Write(frame[:len(frame)-9])
+		}
+		for s.connections.held.Load() < limits.BatchBytes {
+			time.Sleep(time.Millisecond)
+		}
+		c, request := dialFrames(t, s, neighbour), get(1, "acme")
+		request.GetGet().Key = string(make([]byte, 2*smallFrameBytes))
+		c.send(request)
+		if batch, refusal := c.receive(); len(batch.GetResponses()) != 1 {
+			t.Errorf("the neighbour's large frame got %v and %v", batch, refusal)
+		}
+		time.Sleep(500 * time.Millisecond)
+		if evicted := s.connections.evicted.Load(); evicted > 0 {
+			t.Errorf("the node read so much from the token %q that it had to close %d connections", hoarder, evicted)
+		}
+	}
+}

@@ -32,6 +32,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -85,6 +86,7 @@ type Server struct {
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
 	connections            *connections
+	intake                 *intake
 	time                   accounts
 	ordinary, heavy        *lane
 	workers                sync.WaitGroup
@@ -111,6 +113,8 @@ func New(config Config) *Server {
 		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
 		connections: newConnections(config.MemoryBytes),
+		// A frame is charged twice over, so one payer's take half of the connections' memory.
+		intake: newIntake(max(limits.BatchBytes, config.MemoryBytes/4)),
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
