@@ -99,5 +99,14 @@ padding is, which holds back its next streams. Three runs each, against one node
 | 1,500, straight after those | Before | 2 | 2.5 to 5.6 s | 662, 744, 877 |
 | 1,500, straight after those | After | 0 | 0.3 to 0.4 s | 483, 484, 484 |
 
-Not mended: the first wave arrives before anything is charged, and can still pass the budget by more than a quarter. An application's token is not charged, since one broken
-connection would delay all its tenants. And 900 gRPC streams of whole padded batches still take a neighbour's write to a p50 of 0.4 s.
+That left the first wave, which arrives before anything is charged, and an application's token, which is not charged since one broken connection would delay all its tenants.
+So a frame over 64 KiB now reserves its announced length from its credential's share before it is read, and the others wait in the kernel. We tried nothing else.
+
+| Connections | Peak memory in each run, MiB | A neighbour's requests that failed |
+|---|---|---|
+| 400 | 200 to 352 in nine runs | 0 |
+| 1,500, straight after those | 205 to 281 in six runs | One gRPC get, with no answer. We do not know why |
+| 3,000 | 287 to 412 in four runs | 0 |
+
+The price is that clients which stall in the middle of large frames can delay their own credential's other large frames, for 30 seconds at most.
+Not mended: 900 gRPC streams of whole padded batches still take a neighbour's write to a p50 of 0.4 s.
