@@ -68,6 +68,10 @@ func (s *sending) failCondition(series results.Series) {
 	}
 	s.timed = false
 	if s.write.If.Version == oracle.Absent && s.repeatedAt < s.quietAt {
+		// The refusal is judged as of now, whatever becomes of the write: a repeat that succeeds must not excuse it.
+		s.tenant.mu.Lock()
+		s.tenant.order.ConditionFailed(&s.write.Write)
+		s.tenant.mu.Unlock()
 		s.settleAfter(s.quietAt - s.run.now())
 		return
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/local"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
 
@@ -40,4 +42,35 @@ func TestAnAttemptThatIsAppliedAfterItsRetryFailedIsNoGap(t *testing.T) {
 		{"seconds": 2, "writes_per_s": 400, "reads_per_s": 100, "write_mix": {"conditional_update": 2, "insert": 1, "delete": 1}}]}`)
 	config.Target = &stragglers{Target: config.Target}
 	passes(t, config)
+}
+
+// falseRefusals fails the condition of each if_absent write once, without asking, and leaves its outcome in doubt.
+type falseRefusals struct {
+	bench.Target
+	seen sync.Map
+}
+
+func (f *falseRefusals) Send(call client.Call) {
+	commit := call.Request.GetCommit()
+	if len(commit.GetOps()) == 1 && commit.Ops[0].IfAbsent {
+		if _, repeat := f.seen.LoadOrStore(commit.IdempotencyKey, true); !repeat {
+			call.Done(client.Result{Err: pb.Unknownf(pb.Code_CODE_PRECONDITION_FAILED, "planted")})
+			return
+		}
+	}
+	f.Target.Send(call)
+}
+
+func TestARepeatThatSucceedsDoesNotExcuseAFalseRefusal(t *testing.T) {
+	t.Parallel()
+	config := connect(t, harness.Start(t, local.Options{}), `{"name": "false refusals", "tenants": 50, "records_per_tenant": 1, "phases": [
+		{"seconds": 2, "writes_per_s": 200, "reads_per_s": 200, "write_mix": {"conditional_update": 1, "delete": 1}}]}`)
+	config.Target = &falseRefusals{Target: config.Target}
+	raw, err := bench.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if evidence := strings.Join(raw.Verdict.Evidence, "\n"); !strings.Contains(evidence, "though no write had changed it") {
+		t.Errorf("the refusals went unnoticed: %q", evidence)
+	}
 }

@@ -8,12 +8,18 @@ import (
 // claims are answers that are right or wrong depending on what a takeover stranded, which only the
 // end of the run shows.
 type claims struct {
-	refusals         []waiting[Sight] // conditions that were said to be out of date
+	refusals         []refusal
 	fates            map[fate]bool
 	furthestUnjudged Position
 }
 
 // fate is what an answer said of a token: that it was stranded, or else that a later epoch kept it.
+// refusal is a condition that was said to be out of date.
+type refusal struct {
+	seen            Sight
+	serial, horizon uint32
+}
+
 type fate struct {
 	token    Position
 	stranded bool
@@ -21,7 +27,7 @@ type fate struct {
 
 // ConditionFailed notes that a conditional write was refused.
 func (o *Order) ConditionFailed(w *Write) {
-	o.refusals = append(o.refusals, waiting[Sight]{*w.If, o.begun})
+	o.refusals = append(o.refusals, refusal{*w.If, w.Serial, o.begun})
 }
 
 // Honoured judges a read that was asked to follow a token.
@@ -135,18 +141,18 @@ func (o *Order) checkClaims(end Position) {
 		o.complain("a read showed %v, which has writes that were never acknowledged", at)
 	}
 	for _, r := range o.refusals {
-		if r.what.At.Epoch == end.Epoch && !o.changed(r.what, r.horizon) {
-			o.complain("a condition on %s as of %v failed, though no write had changed it", KeyName(r.what.Key), r.what.At)
+		if r.seen.At.Epoch == end.Epoch && !o.changed(r) {
+			o.complain("a condition on %s as of %v failed, though no write had changed it", KeyName(r.seen.Key), r.seen.At)
 		}
 	}
 }
 
-// changed reports whether a write up to the horizon changed a key after it was seen, in the same epoch.
-func (o *Order) changed(seen Sight, horizon uint32) bool {
-	s := o.stretch(seen.At.Epoch)
+// changed reports whether another write up to the horizon changed a key after it was seen, in the same epoch.
+func (o *Order) changed(r refusal) bool {
+	s := o.stretch(r.seen.At.Epoch)
 	if s == nil {
 		return false
 	}
-	_, after := s.split(seen.Key, seen.At.Seq)
-	return slices.ContainsFunc(after, func(c change) bool { return s.serials[c.place] <= horizon })
+	_, after := s.split(r.seen.Key, r.seen.At.Seq)
+	return slices.ContainsFunc(after, func(c change) bool { return s.serials[c.place] <= r.horizon && s.serials[c.place] != r.serial })
 }
