@@ -81,6 +81,19 @@ So bbolt won that row as first measured. In the quiet half minute before the imp
 
 Our run of Pebble on bbolt's machines was not finished, so this table has no column for it.
 
+## At full size
+
+`workloads/peak-and-uniform.json` on 24 two-core machines, after the choice was made. Each row is one set of machines, on which segments ran first and the other half an hour later.
+bbolt and segments are both of `a23119c`, with the cache of records in front. Pebble is `aaf5576`, so it also lacks that day's other changes.
+
+| Write p99; read p99; cores | The peak: segments | The other | No skew: segments | The other |
+|---|---|---|---|---|
+| Beside Pebble | 14.8; 6.8; 13.7 | 16.8; 9.3; 16.3 | 14.6; 8.0; 15.6 | 23.9; 15.8; 21.0 |
+| Beside Pebble | 17.0; 10.8; 12.9 | 15.9; 8.3; 15.7 | 16.5; 10.0; 15.0 | 22.9; 14.0; 20.7 |
+| Beside bbolt | 15.2; 10.9; 13.5 | 29.2; 10.1; 15.2 | 14.3; 8.2; 15.6 | 35.3; 11.3; 17.1 |
+
+With one region alone, segments missed nothing in six runs, with a write p99 of 15 to 24 ms. Pebble, at `daa77f1` and in one run that began just after a restart, missed 2.3%, at 326 ms.
+
 ## Why bbolt lost
 
 1. **Damage gave wrong answers.** We flipped each bit of the low byte of every child pointer and key count in a tree of 400 records. Of 396 flips, 184 were
