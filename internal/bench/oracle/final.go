@@ -13,13 +13,13 @@ type claims struct {
 	furthestUnjudged Position
 }
 
-// fate is what an answer said of a token: that it was stranded, or else that a later epoch kept it.
 // refusal is a condition that was said to be out of date.
 type refusal struct {
 	seen            Sight
 	serial, horizon uint32
 }
 
+// fate is what an answer said of a token: that it was stranded, or else that a later epoch kept it.
 type fate struct {
 	token    Position
 	stranded bool
