@@ -13,24 +13,34 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
+// ifAbsentWrites remembers the if_absent writes that have been sent.
+type ifAbsentWrites struct{ seen sync.Map }
+
+// first reports whether a call is an if_absent write that has not been sent before.
+func (w *ifAbsentWrites) first(call client.Call) bool {
+	commit := call.Request.GetCommit()
+	if len(commit.GetOps()) != 1 || !commit.Ops[0].IfAbsent {
+		return false
+	}
+	_, repeat := w.seen.LoadOrStore(commit.IdempotencyKey, true)
+	return !repeat
+}
+
 // stragglers has the first attempt of each if_absent write overtaken by its retry, as an overloaded node would.
 type stragglers struct {
 	bench.Target
-	seen sync.Map
+	writes ifAbsentWrites
 }
 
 func (s *stragglers) Send(call client.Call) {
-	commit := call.Request.GetCommit()
-	if len(commit.GetOps()) == 1 && commit.Ops[0].IfAbsent {
-		if _, repeat := s.seen.LoadOrStore(commit.IdempotencyKey, true); !repeat {
-			first, done := client.Call{Request: call.Request, Prefer: call.Prefer, Once: true, Done: func(client.Result) {}}, call.Done
-			call.Done = func(result client.Result) {
-				if result.Err != nil {
-					result.Err.OutcomeUnknown = true
-					time.AfterFunc(200*time.Millisecond, func() { s.Target.Send(first) })
-				}
-				done(result)
+	if s.writes.first(call) {
+		first, done := client.Call{Request: call.Request, Prefer: call.Prefer, Once: true, Done: func(client.Result) {}}, call.Done
+		call.Done = func(result client.Result) {
+			if result.Err != nil {
+				result.Err.OutcomeUnknown = true
+				time.AfterFunc(200*time.Millisecond, func() { s.Target.Send(first) })
 			}
+			done(result)
 		}
 	}
 	s.Target.Send(call)
@@ -47,16 +57,13 @@ func TestAnAttemptThatIsAppliedAfterItsRetryFailedIsNoGap(t *testing.T) {
 // falseRefusals fails the condition of each if_absent write once, without asking, and leaves its outcome in doubt.
 type falseRefusals struct {
 	bench.Target
-	seen sync.Map
+	writes ifAbsentWrites
 }
 
 func (f *falseRefusals) Send(call client.Call) {
-	commit := call.Request.GetCommit()
-	if len(commit.GetOps()) == 1 && commit.Ops[0].IfAbsent {
-		if _, repeat := f.seen.LoadOrStore(commit.IdempotencyKey, true); !repeat {
-			call.Done(client.Result{Err: pb.Unknownf(pb.Code_CODE_PRECONDITION_FAILED, "planted")})
-			return
-		}
+	if f.writes.first(call) {
+		call.Done(client.Result{Err: pb.Unknownf(pb.Code_CODE_PRECONDITION_FAILED, "planted")})
+		return
 	}
 	f.Target.Send(call)
 }
