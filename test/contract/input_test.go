@@ -40,11 +40,12 @@ func (t trial) sendMalformed() {
 	invalid("POST ~/commits", `{"ops": []}`)
 	invalid("POST ~/commits", puts(1, "1"), "If-Match", `"e"`)
 	for _, header := range [][]string{{"Homeport-Epoch", "-1"}, {"Homeport-Epoch", "one"}, {"Homeport-Epoch", ""}, {"Homeport-Durability", "all"},
+		{"Homeport-Durabilty", "both"},
 		{"Idempotency-Key", long}, {"Idempotency-Key", ""}, {"If-Match", ""}, {"If-None-Match", `"e"`}, {"Content-Encoding", "gzip"}} {
 		invalid("PUT ~/records/k", "2", header...)
 	}
 	for _, path := range []string{"~/records?limit=0", "~/records?limit=1001", "~/records?limit=x", "~/records?limit=1&limit=2", "~/records?prefix=%zz",
-		"~/records/k?wait=-1s", "/v1/tenants?owner=north", "/v1/tenants?cursor=%00%ff", "/v1/tenants?cursor=!", "/v1/stranded?state=lost", "/v1/stranded?kind=move", "/v1/stranded?cursor=!",
+		"~/records?limt=1", "~/records/k?wait=-1s", "/v1/tenants?owner=north", "/v1/tenants?cursor=%00%ff", "/v1/tenants?cursor=!", "/v1/stranded?state=lost", "/v1/stranded?kind=move", "/v1/stranded?cursor=!",
 		"/v1/logs?cursor=x", "/v1/logs/east.0?after=-1", "/v1/audit?cursor=!"} {
 		invalid("GET "+path, "")
 	}

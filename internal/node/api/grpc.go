@@ -94,6 +94,10 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	if len(call.Header) > limits.HeaderFields { // Each takes a hundred bytes, of the grpcCallBytes that a call is charged.
 		return nil, statusOf(validate.TooLarge("a call's metadata may have %d names", limits.HeaderFields))
 	}
+	// All that HTTP has in headers of its own is in the messages here.
+	if refusal := validate.Headers(call.Header, func(string) bool { return false }); refusal != nil {
+		return nil, statusOf(refusal)
+	}
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
 		return s.tolerate(ctx)
 	}

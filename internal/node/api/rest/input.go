@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,22 @@ type input struct {
 	secret   string   // of the credential that the request makes
 }
 
+// newInput begins to read a request that takes these parameters, and refuses it if it has others.
+func newInput(r *http.Request, parameters []*parameter) *input {
+	takes := func(where string) func(string) bool {
+		return func(name string) bool {
+			return slices.ContainsFunc(parameters, func(p *parameter) bool { return p.In == where && p.Name == name })
+		}
+	}
+	in := &input{http: r}
+	if r.URL.RawQuery != "" {
+		in.parseQuery()
+	}
+	in.refuse(validate.Query(in.query, takes("query")))
+	in.refuse(validate.Headers(r.Header, takes("header")))
+	return in
+}
+
 func (in *input) refuse(refusal *pb.Error) { in.refusal = cmp.Or(in.refusal, refusal) }
 
 // lookup returns a parameter, and whether it was given. One from the URL is copied, or a request that waits would
@@ -38,9 +55,6 @@ func (in *input) lookup(p *parameter) (string, bool) {
 	case "header":
 		values = in.http.Header[p.Name]
 	case "query":
-		if in.query == nil && in.http.URL.RawQuery != "" {
-			in.parseQuery()
-		}
 		values = in.query[p.Name]
 	}
 	if len(values) == 0 {

@@ -51,20 +51,35 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 	for _, route := range routes {
 		handle(route.method, route.path, s.serve(route))
 	}
-	handle("GET", "/openapi.json", fixed(openAPI(routes)))
-	handle("GET", "/healthz", probe(func() bool { return true }))
-	handle("GET", "/readyz", probe(node.Ready))
-	handle("GET", "/metrics", metrics)
-	handle("GET", "/{$}", console)
-	handle("GET", "/console/", console)
+	for path, handler := range map[string]http.Handler{
+		"/openapi.json": fixed(openAPI(routes)),
+		"/healthz":      probe(func() bool { return true }),
+		"/readyz":       probe(node.Ready),
+		"/metrics":      metrics,
+		"/{$}":          console,
+		"/console/":     console,
+	} {
+		handle("GET", path, taking(nil, handler))
+	}
 	for path, allowed := range methods {
 		mux.Handle(path, wrongMethod(allowed))
 	}
-	mux.Handle("GET /debug/pprof/", s.forAdmins(pprof.Index))
-	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
-	mux.Handle("GET /debug/pprof/trace", s.forAdmins(pprof.Trace))
+	mux.Handle("GET /debug/pprof/", s.profiles(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", s.profiles(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", s.profiles(pprof.Trace))
 	mux.HandleFunc("/", s.unknownPath)
 	return sharingStatus(unredirected(mux))
+}
+
+// taking guards a handler that is not a route as a route is guarded: it is given no parameters but these.
+func taking(parameters []*parameter, handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if refusal := newInput(r, parameters).refusal; refusal != nil {
+			refuse(w, r, refusal)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}
 }
 
 // sharingStatus lets a page from another origin ask for the status, as the other region's console does
@@ -124,14 +139,18 @@ func probe(good func() bool) http.HandlerFunc {
 	}
 }
 
-func (s server) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
+// profileParameters are those that net/http/pprof reads.
+var profileParameters = []*parameter{{In: "query", Name: "seconds"}, {In: "query", Name: "debug"}, {In: "query", Name: "gc"}}
+
+// profiles serves one of its handlers, to admins.
+func (s server) profiles(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch caller := s.authenticate(w, r); {
 		case caller == nil:
 		case caller.Role != auth.Admin:
 			refuse(w, r, pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token"))
 		default:
-			handler(w, r)
+			taking(profileParameters, handler)(w, r)
 		}
 	}
 }
@@ -152,7 +171,8 @@ func (s server) serve(route *route) http.HandlerFunc {
 		if caller == nil {
 			return
 		}
-		in := &input{node: s.node, http: r, caller: caller}
+		in := newInput(r, route.parameters)
+		in.node, in.caller = s.node, caller
 		in.screen(route)
 		request := route.request(in)
 		in.release()

@@ -1,0 +1,39 @@
+package validate
+
+import (
+	"slices"
+	"strings"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A caller who sends "Homeport-Durabilty: both" and is answered 200 believes that both regions have the
+// write. So a name that is ours to define is either acted on or refused. That goes for a name that only
+// another route takes, too: "Homeport-Epoch" on a replay would guard nothing.
+
+// Headers refuses a header, or a name in gRPC's metadata, that begins with "Homeport-" and is not taken.
+// Other headers are left alone, since proxies and browsers add their own.
+func Headers(given map[string][]string, taken func(name string) bool) *pb.Error {
+	const ours = "Homeport-"
+	return unknownName("header", given, func(name string) bool {
+		return len(name) < len(ours) || !strings.EqualFold(name[:len(ours)], ours) || taken(name)
+	})
+}
+
+// Query refuses a query parameter that is not taken.
+func Query(given map[string][]string, taken func(name string) bool) *pb.Error {
+	return unknownName("query parameter", given, taken)
+}
+
+func unknownName(kind string, given map[string][]string, known func(name string) bool) *pb.Error {
+	var unknown []string
+	for name := range given {
+		if !known(name) {
+			unknown = append(unknown, name)
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	return Invalid("%.100q is not a %s of this request; see /openapi.json, or homeport.proto for gRPC", slices.Min(unknown), kind)
+}
