@@ -3039,6 +3039,43 @@ func (x *Credential) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+// WhoAmIRequest asks whose token it was sent with. Every role may ask.
+type WhoAmIRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhoAmIRequest) Reset() {
+	*x = WhoAmIRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhoAmIRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhoAmIRequest) ProtoMessage() {}
+
+func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
+func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+}
+
 type PutCredentialRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Credential    *Credential            `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
@@ -3048,7 +3085,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3097,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3110,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3092,7 +3129,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3141,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3154,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3135,7 +3172,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3184,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3197,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type ListCredentialsResponse struct {
@@ -3172,7 +3209,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3221,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3234,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3217,7 +3254,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3266,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3279,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -3269,7 +3306,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3318,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3331,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -3324,7 +3361,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3373,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3386,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -3629,7 +3666,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x04 \x01(\fR\n" +
 	"secretHash\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"O\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"\x0f\n" +
+	"\rWhoAmIRequest\"O\n" +
 	"\x14PutCredentialRequest\x127\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\v2\x17.homeport.v1.CredentialR\n" +
@@ -3677,7 +3715,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
@@ -3719,48 +3757,49 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*Node)(nil),                    // 37: homeport.v1.Node
 	(*ChangeNodeRequest)(nil),       // 38: homeport.v1.ChangeNodeRequest
 	(*Credential)(nil),              // 39: homeport.v1.Credential
-	(*PutCredentialRequest)(nil),    // 40: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 41: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 42: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 43: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 44: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 45: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 46: homeport.v1.AuditRecord
-	(Region)(0),                     // 47: homeport.v1.Region
-	(*Tenant)(nil),                  // 48: homeport.v1.Tenant
+	(*WhoAmIRequest)(nil),           // 40: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),    // 41: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 42: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 43: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 44: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 45: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 46: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 47: homeport.v1.AuditRecord
+	(Region)(0),                     // 48: homeport.v1.Region
+	(*Tenant)(nil),                  // 49: homeport.v1.Tenant
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	47, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	48, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	48, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	49, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	47, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	48, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
 	0,  // 6: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 7: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 8: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	47, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	48, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	13, // 10: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	47, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	48, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	13, // 12: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	14, // 13: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	47, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	48, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
 	20, // 15: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	47, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	48, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	21, // 17: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	22, // 18: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	47, // 19: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	48, // 19: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
 	25, // 20: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	48, // 21: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	47, // 22: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	47, // 23: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	47, // 24: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	47, // 25: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	49, // 21: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	48, // 22: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	48, // 23: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	48, // 24: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	48, // 25: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
 	34, // 26: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
 	37, // 27: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
 	39, // 28: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
 	39, // 29: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	46, // 30: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	47, // 30: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -3781,7 +3820,7 @@ func file_proto_homeportv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -188,7 +188,10 @@ type Error struct {
 	Seq   uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// With CODE_STRANDED: the deposed region has not yet rejoined. If an operator has it take over in
 	// turn before then, and it wins, the write is in force after all.
-	Provisional   bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// With CODE_OWNER_UNREACHABLE and CODE_FENCED: the link is cut, and this region does not expect to take the
+	// other over. Without it the refusal may end within seconds, so the write is worth holding.
+	LinkCut       bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +278,13 @@ func (x *Error) GetSeq() uint64 {
 func (x *Error) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
+	}
+	return false
+}
+
+func (x *Error) GetLinkCut() bool {
+	if x != nil {
+		return x.LinkCut
 	}
 	return false
 }
@@ -1531,7 +1541,9 @@ type RoutesResponse struct {
 	// By shard.
 	Shards []*Route `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The region is back from an outage and still behind, so it is better to read in the other one.
-	CatchingUp    bool `protobuf:"varint,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp bool `protobuf:"varint,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// A gateway gave this answer. A client that was pointed at it should go on sending everything there.
+	ViaGateway    bool `protobuf:"varint,5,opt,name=via_gateway,json=viaGateway,proto3" json:"via_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1590,6 +1602,13 @@ func (x *RoutesResponse) GetShards() []*Route {
 func (x *RoutesResponse) GetCatchingUp() bool {
 	if x != nil {
 		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *RoutesResponse) GetViaGateway() bool {
+	if x != nil {
+		return x.ViaGateway
 	}
 	return false
 }
@@ -1711,7 +1730,7 @@ var File_proto_homeportv1_data_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\xfa\x01\n" +
+	"\x1bproto/homeportv1/data.proto\x12\vhomeport.v1\"\x95\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.homeport.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -1720,7 +1739,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
-	"\vprovisional\x18\b \x01(\bR\vprovisional\"\xcc\x01\n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
+	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xcc\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -1816,13 +1836,15 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x10\n" +
 	"\x03cut\x18\v \x01(\x04R\x03cut\"\x0f\n" +
-	"\rRoutesRequest\"\xb8\x01\n" +
+	"\rRoutesRequest\"\xd9\x01\n" +
 	"\x0eRoutesResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.homeport.v1.RouteNodeR\x05nodes\x12*\n" +
 	"\x06shards\x18\x03 \x03(\v2\x12.homeport.v1.RouteR\x06shards\x12\x1f\n" +
 	"\vcatching_up\x18\x04 \x01(\bR\n" +
-	"catchingUp\"[\n" +
+	"catchingUp\x12\x1f\n" +
+	"\vvia_gateway\x18\x05 \x01(\bR\n" +
+	"viaGateway\"[\n" +
 	"\tRouteNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x12\n" +

@@ -129,6 +129,8 @@ type Request struct {
 	Far bool `protobuf:"varint,14,opt,name=far,proto3" json:"far,omitempty"`
 	// How long the caller will wait. A request that is still queued then is refused, and not applied. Zero means no limit.
 	TimeoutMs uint32 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The bearer token that this request is judged by. It counts only on a gateway's stream, which many callers share.
+	Bearer string `protobuf:"bytes,12,opt,name=bearer,proto3" json:"bearer,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Commit
@@ -158,6 +160,7 @@ type Request struct {
 	//	*Request_RevokeCredential
 	//	*Request_ListCredentials
 	//	*Request_ListAudit
+	//	*Request_WhoAmI
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -212,6 +215,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Request) GetBearer() string {
+	if x != nil {
+		return x.Bearer
+	}
+	return ""
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -464,6 +474,15 @@ func (x *Request) GetListAudit() *ListAuditRequest {
 	return nil
 }
 
+func (x *Request) GetWhoAmI() *WhoAmIRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_WhoAmI); ok {
+			return x.WhoAmI
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -580,6 +599,10 @@ type Request_ListAudit struct {
 	ListAudit *ListAuditRequest `protobuf:"bytes,53,opt,name=list_audit,json=listAudit,proto3,oneof"`
 }
 
+type Request_WhoAmI struct {
+	WhoAmI *WhoAmIRequest `protobuf:"bytes,54,opt,name=who_am_i,json=whoAmI,proto3,oneof"`
+}
+
 func (*Request_Commit) isRequest_Body() {}
 
 func (*Request_Get) isRequest_Body() {}
@@ -634,6 +657,8 @@ func (*Request_ListCredentials) isRequest_Body() {}
 
 func (*Request_ListAudit) isRequest_Body() {}
 
+func (*Request_WhoAmI) isRequest_Body() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -665,6 +690,7 @@ type Response struct {
 	//	*Response_ListNodes
 	//	*Response_ListCredentials
 	//	*Response_ListAudit
+	//	*Response_Caller
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -926,6 +952,15 @@ func (x *Response) GetListAudit() *ListAuditResponse {
 	return nil
 }
 
+func (x *Response) GetCaller() *Credential {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Caller); ok {
+			return x.Caller
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1021,6 +1056,11 @@ type Response_ListAudit struct {
 	ListAudit *ListAuditResponse `protobuf:"bytes,53,opt,name=list_audit,json=listAudit,proto3,oneof"`
 }
 
+type Response_Caller struct {
+	// Answers who_am_i, with only the name, the role and the tenant.
+	Caller *Credential `protobuf:"bytes,54,opt,name=caller,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Commit) isResponse_Body() {}
@@ -1065,6 +1105,8 @@ func (*Response_ListCredentials) isResponse_Body() {}
 
 func (*Response_ListAudit) isResponse_Body() {}
 
+func (*Response_Caller) isResponse_Body() {}
+
 var File_proto_homeportv1_homeport_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_homeport_proto_rawDesc = "" +
@@ -1074,12 +1116,13 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"d\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
-	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\x90\x0e\n" +
+	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\xe0\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x124\n" +
+	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x16\n" +
+	"\x06bearer\x18\f \x01(\tR\x06bearer\x124\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.homeport.v1.CommitRequestH\x00R\x06commit\x12+\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.homeport.v1.GetRequestH\x00R\x03get\x12.\n" +
 	"\x04list\x18\x04 \x01(\v2\x18.homeport.v1.ListRequestH\x00R\x04list\x12G\n" +
@@ -1111,8 +1154,9 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x11revoke_credential\x183 \x01(\v2$.homeport.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12P\n" +
 	"\x10list_credentials\x184 \x01(\v2#.homeport.v1.ListCredentialsRequestH\x00R\x0flistCredentials\x12>\n" +
 	"\n" +
-	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAuditB\x06\n" +
-	"\x04body\"\xb9\v\n" +
+	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
+	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmIB\x06\n" +
+	"\x04body\"\xec\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1142,7 +1186,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_nodes\x180 \x01(\v2\x1e.homeport.v1.ListNodesResponseH\x00R\tlistNodes\x12Q\n" +
 	"\x10list_credentials\x184 \x01(\v2$.homeport.v1.ListCredentialsResponseH\x00R\x0flistCredentials\x12?\n" +
 	"\n" +
-	"list_audit\x185 \x01(\v2\x1e.homeport.v1.ListAuditResponseH\x00R\tlistAuditB\x06\n" +
+	"list_audit\x185 \x01(\v2\x1e.homeport.v1.ListAuditResponseH\x00R\tlistAudit\x121\n" +
+	"\x06caller\x186 \x01(\v2\x17.homeport.v1.CredentialH\x00R\x06callerB\x06\n" +
 	"\x04body2\xaa\x04\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
@@ -1199,29 +1244,31 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*RevokeCredentialRequest)(nil), // 28: homeport.v1.RevokeCredentialRequest
 	(*ListCredentialsRequest)(nil),  // 29: homeport.v1.ListCredentialsRequest
 	(*ListAuditRequest)(nil),        // 30: homeport.v1.ListAuditRequest
-	(Region)(0),                     // 31: homeport.v1.Region
-	(*Error)(nil),                   // 32: homeport.v1.Error
-	(*CommitResponse)(nil),          // 33: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 34: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 35: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 36: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 37: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 38: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 39: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 40: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 41: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 42: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 43: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 44: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 45: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 46: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 47: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 48: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 49: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 50: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 51: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 52: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 53: homeport.v1.ListAuditResponse
+	(*WhoAmIRequest)(nil),           // 31: homeport.v1.WhoAmIRequest
+	(Region)(0),                     // 32: homeport.v1.Region
+	(*Error)(nil),                   // 33: homeport.v1.Error
+	(*CommitResponse)(nil),          // 34: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 35: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 36: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 37: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 38: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 39: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 40: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 41: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 42: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 43: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 44: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 45: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 46: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 47: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 48: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 49: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 50: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 51: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 52: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 53: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 54: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 55: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1253,50 +1300,52 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	28, // 26: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
 	29, // 27: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
 	30, // 28: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	31, // 29: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	32, // 30: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	33, // 31: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	34, // 32: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	35, // 33: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	36, // 34: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	37, // 35: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	38, // 36: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	39, // 37: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	40, // 38: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	41, // 39: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	42, // 40: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	43, // 41: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	44, // 42: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	45, // 43: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	46, // 44: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	47, // 45: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	48, // 46: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	49, // 47: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	50, // 48: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	51, // 49: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	52, // 50: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	53, // 51: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	7,  // 52: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 53: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 54: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 55: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 56: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	11, // 57: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	10, // 58: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 59: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	36, // 60: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	37, // 61: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	33, // 62: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	34, // 63: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	35, // 64: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	40, // 65: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	39, // 66: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 67: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	60, // [60:68] is the sub-list for method output_type
-	52, // [52:60] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 29: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	32, // 30: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	33, // 31: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	34, // 32: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	35, // 33: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	36, // 34: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	37, // 35: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	38, // 36: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	39, // 37: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	40, // 38: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	41, // 39: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	42, // 40: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	43, // 41: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	44, // 42: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	45, // 43: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	46, // 44: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	47, // 45: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	48, // 46: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	49, // 47: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	50, // 48: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	51, // 49: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	52, // 50: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	53, // 51: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	54, // 52: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	55, // 53: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	7,  // 54: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	8,  // 55: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	4,  // 56: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	5,  // 57: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	6,  // 58: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	11, // 59: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	10, // 60: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 61: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	37, // 62: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	38, // 63: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	34, // 64: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	35, // 65: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	36, // 66: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	41, // 67: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	40, // 68: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 69: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	62, // [62:70] is the sub-list for method output_type
+	54, // [54:62] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1334,6 +1383,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_RevokeCredential)(nil),
 		(*Request_ListCredentials)(nil),
 		(*Request_ListAudit)(nil),
+		(*Request_WhoAmI)(nil),
 	}
 	file_proto_homeportv1_homeport_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -1358,6 +1408,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_ListNodes)(nil),
 		(*Response_ListCredentials)(nil),
 		(*Response_ListAudit)(nil),
+		(*Response_Caller)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

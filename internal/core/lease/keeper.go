@@ -227,5 +227,6 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		WitnessUp: k.witnessUp(now),
 		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < contactTimeout,
 		Absent:    !k.share.present(now),
+		LinkCut:   k.linkCut(now),
 	}
 }

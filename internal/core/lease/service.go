@@ -95,7 +95,7 @@ func (s *Service) Standing() Standing {
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
 		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(),
-		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), Witness: witness,
+		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 	}
 }
 

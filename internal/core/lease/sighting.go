@@ -29,6 +29,21 @@ func (b backlog) fresh(now machine.Instant) *uint64 {
 	return &b.events
 }
 
+// linkCut reports whether the other region is silent and yet no takeover of it is to be expected: either the
+// witness has heard it since it fell silent here, or there is no witness to say that it has died.
+func (k *keeper) linkCut(now machine.Instant) bool {
+	silentSince := max(k.awake, k.farHeard)
+	switch {
+	case now.Sub(silentSince) < sightingLasts || k.rules():
+		return false
+	case !k.witnessUp(now):
+		return true
+	}
+	// A region that dies is last heard here and by the witness within a beat of each other.
+	sighted := k.witnessHeard.Add(-time.Duration(k.witness.GetQuiet()))
+	return sighted.Sub(silentSince) > k.config.Length.overdue() && now.Sub(sighted) < sightingLasts
+}
+
 // TellBacklog has the witness told how many events this region has yet to send.
 func (s *Service) TellBacklog(events uint64) { s.backlog = backlog{events, s.m.Now()} }
 

@@ -32,6 +32,8 @@ type Standing struct {
 	LinkUp bool
 	// FarDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.
 	FarDirectoryUp bool
+	// LinkCut says that the other region is silent, and that this one does not expect to take it over.
+	LinkCut bool
 	// Witness is "up", "down" or "none".
 	Witness string
 }

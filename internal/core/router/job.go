@@ -182,6 +182,9 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	if e := a.Response.GetError(); e != nil && j.uncertain {
 		e.OutcomeUnknown = true
 	}
+	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED {
+		e.LinkCut = r.Lease.Standing().LinkCut
+	}
 	if !j.changes() && j.source == client {
 		a.Response.Unconfirmed = a.Response.Unconfirmed || r.unconfirmed()
 	}

@@ -1092,6 +1092,7 @@ type Bulletin struct {
 	WitnessUp     bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
 	FarUp         bool                   `protobuf:"varint,5,opt,name=far_up,json=farUp,proto3" json:"far_up,omitempty"`
 	Absent        bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
+	LinkCut       bool                   `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1165,13 @@ func (x *Bulletin) GetFarUp() bool {
 func (x *Bulletin) GetAbsent() bool {
 	if x != nil {
 		return x.Absent
+	}
+	return false
+}
+
+func (x *Bulletin) GetLinkCut() bool {
+	if x != nil {
+		return x.LinkCut
 	}
 	return false
 }
@@ -1262,7 +1270,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
 	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12\x1a\n" +
-	"\bpresence\x18\x05 \x01(\x03R\bpresence\"\xa0\x01\n" +
+	"\bpresence\x18\x05 \x01(\x03R\bpresence\"\xbb\x01\n" +
 	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1270,7 +1278,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x15\n" +
 	"\x06far_up\x18\x05 \x01(\bR\x05farUp\x12\x16\n" +
-	"\x06absent\x18\x06 \x01(\bR\x06absent*P\n" +
+	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x19\n" +
+	"\blink_cut\x18\x0f \x01(\bR\alinkCut*P\n" +
 	"\n" +
 	"Accusation\x12\x13\n" +
 	"\x0fACCUSATION_NONE\x10\x00\x12\x15\n" +

@@ -336,6 +336,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.WitnessUp = m.WitnessUp
 	r.FarUp = m.FarUp
 	r.Absent = m.Absent
+	r.LinkCut = m.LinkCut
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1361,6 +1362,16 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkCut {
+		i--
+		if m.LinkCut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Absent {
 		i--
 		if m.Absent {
@@ -1853,6 +1864,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Absent {
+		n += 2
+	}
+	if m.LinkCut {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4270,6 +4284,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkCut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
