@@ -3,6 +3,8 @@
 //
 // A client sends the preface, and then a frame with its Authorization header. Every later frame, either way, is a
 // batch. A node's last frame may be an Error instead, which says why the stream ends.
+//
+// A gateway sends the word Gateway in place of that header, and each of its requests has its own caller's token.
 package frames
 
 import (
@@ -18,6 +20,8 @@ const (
 	Protocol = "homeport/1"
 	// Preface begins a connection. It differs from HTTP/2's in the first byte.
 	Preface = Protocol + "\n"
+	// Gateway opens a stream that many callers share. A token that the gateway has seen accepted may follow it, after a space.
+	Gateway = "Gateway"
 	// HeaderBytes precede each frame. They are its length, big-endian, with the top bit set for an Error.
 	HeaderBytes = 4
 

@@ -37,16 +37,31 @@ var (
 func (s *Server) now() machine.Instant { return machine.Instant(time.Since(s.started)) }
 
 // authenticate returns the token in an Authorization header, and whose it is.
-func (s *Server) authenticate(from *connection, authorization string) (token auth.Hash, caller *pb.Credential, refusal *pb.Error) {
-	if token, refusal = auth.Bearer(authorization); refusal == nil {
-		caller, refusal = s.keyring.Identify(token)
+func (s *Server) authenticate(ctx context.Context, from *connection, authorization string) (auth.Hash, *pb.Credential, *pb.Error) {
+	token, refusal := auth.Bearer(authorization)
+	if refusal != nil {
+		s.meter.unknown.count(refusal.Code)
+		return auth.Hash{}, nil, refusal
+	}
+	hash, caller, refusal := s.identify(ctx, token)
+	if refusal == nil {
+		from.usedBy(caller.Name)
+	}
+	return hash, caller, refusal
+}
+
+func (s *Server) identify(ctx context.Context, token string) (hash auth.Hash, caller *pb.Credential, refusal *pb.Error) {
+	hash = auth.HashOf(token)
+	if s.config.Upstream != nil {
+		refusal = s.config.Upstream.Learn(ctx, token, hash)
+	}
+	if refusal == nil {
+		caller, refusal = s.keyring.Identify(hash)
 	}
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)
-	} else {
-		from.usedBy(caller.Name)
 	}
-	return token, caller, refusal
+	return hash, caller, refusal
 }
 
 // payerOf charges all that a tenant's own token asks for to that tenant, whatever the request names.
@@ -77,6 +92,7 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, 
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
 		long: request.GetList().GetLimit() > limits.DefaultPageItems,
 	}
+	request.Bearer = "" // It must reach neither the core nor a log.
 	refusal := auth.Authorize(caller, request)
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:

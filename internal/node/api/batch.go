@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 type batch struct {
 	server  *Server
 	gone    <-chan struct{} // is closed when the caller has gone
-	actor   string
+	caller  *pb.Credential
 	arrived machine.Instant
 	// A caller may use any ids, even the same one twice, so the backend sees an index into passes instead.
 	passes []pass
@@ -28,6 +29,8 @@ type batch struct {
 	reply   func(*pb.Response)
 	// spell, if set, is the one in which the requests' stream began.
 	spell *spell
+	// recheck is set if nothing else will notice that the caller was revoked while a read waited.
+	recheck bool
 	// served, if set, is called once the answers that the batch has at once have been delivered.
 	served func()
 }
@@ -42,7 +45,7 @@ type answer struct {
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
-	b := &batch{server: s, gone: gone, actor: caller.Name, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
+	b := &batch{server: s, gone: gone, caller: caller, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
 	b.held = quota.Holding{Payer: quota.PayerOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
 	b.reply = b.answer
 	b.unanswered.Store(int32(len(passes)))
@@ -54,9 +57,9 @@ func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []
 // else is only handed to the core, which has turns of its own, so a write or an operator's order never waits for its batch's reads.
 // If the caller can spare its goroutine, and no reads wait, it does its own.
 func (b *batch) submit(canSpare bool) {
-	reads := 0
+	reads, local := 0, b.server.config.Upstream == nil
 	for i := range b.passes {
-		if request := b.passes[i].request; request.GetGet() != nil || request.GetList() != nil {
+		if request := b.passes[i].request; local && (request.GetGet() != nil || request.GetList() != nil) {
 			b.passes[reads], b.passes[i] = b.passes[i], b.passes[reads]
 			reads++
 		}
@@ -69,17 +72,35 @@ func (b *batch) submit(canSpare bool) {
 	case b.frozen():
 		b.refuse(rest, errFrozen)
 	default:
-		requests := make([]*pb.Request, len(rest))
-		for i := range rest {
-			requests[i], rest[i].request = rest[i].request, nil
-		}
-		b.server.config.Backend.Submit(b.actor, requests, b.reply)
+		b.handOver(rest)
 	}
 	if reads > 0 {
 		b.server.ordinary.add(b.held.Payer, task{batch: b, passes: b.passes[:reads], then: b.served}, canSpare)
 	} else if b.served != nil {
 		b.served()
 	}
+}
+
+// handOver gives requests to the backend or, in a gateway, to the cluster.
+func (b *batch) handOver(passes []pass) {
+	config, requests := &b.server.config, make([]*pb.Request, 0, len(passes))
+	for i := range passes {
+		request := passes[i].request
+		if passes[i].request = nil; request.GetWhoAmI() != nil && config.Upstream == nil {
+			b.answer(whoAmI(request.Id, b.caller))
+		} else {
+			requests = append(requests, request)
+		}
+	}
+	if config.Upstream != nil {
+		config.Upstream.Forward(b.gone, b.caller.Name, requests, b.reply)
+	} else if len(requests) > 0 {
+		config.Backend.Submit(b.caller.Name, requests, b.reply)
+	}
+}
+
+func (b *batch) hasWrites() bool {
+	return slices.ContainsFunc(b.passes, func(p pass) bool { return p.writes })
 }
 
 // abandoned reports whether the caller has gone.
@@ -114,6 +135,11 @@ const (
 // answer settles a request's reservation, now that the size of its response is known, and delivers that.
 func (b *batch) answer(response *pb.Response) {
 	s, p, now := b.server, &b.passes[response.Id], b.server.now()
+	if b.recheck && !p.writes {
+		if refusal := s.keyring.Recheck(b.caller); refusal != nil {
+			response = refusal.Response()
+		}
+	}
 	response.Id = p.id
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
 	s.time.settle(p, a, now)

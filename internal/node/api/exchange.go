@@ -223,16 +223,49 @@ func (e *exchange) pingTime(caller *pb.Credential) time.Duration {
 }
 
 // admit starts a batch's requests, and returns the time that went on those which it refused.
-//
-// To hold back an application's stream would stop all its tenants for one's flood. So an application answers
-// only for requests that are forbidden or beyond the interface's limits, which it could have seen for itself.
-func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.Duration) {
+func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (wasted time.Duration) {
 	e.mu.Lock()
 	e.open += len(encoded)
 	e.working++
 	e.mu.Unlock()
-	passes, now := make([]pass, 0, len(encoded)), e.server.now()
-	for _, bytes := range encoded {
+	groups := []callerGroup{{holder, encoded}}
+	shared, isShared := e.ctx.Value(tokenKey{}).(*sharedStream)
+	if isShared {
+		var refused int
+		groups, refused = e.byCaller(shared, encoded)
+		wasted = time.Duration(refused) * batchedRefusalTime
+	}
+	batches := make([]*batch, 0, 1)
+	for _, group := range groups {
+		passes, refusing := e.admitGroup(group)
+		if wasted += refusing; len(passes) > 0 {
+			b := e.server.newBatch(e.ctx.Done(), group.caller, passes, 1, e.mailbox.deliver)
+			b.spell, b.served, b.recheck = e.spell, e.mailbox.served, isShared
+			batches = append(batches, b)
+		}
+	}
+	if len(batches) == 0 {
+		e.worked()
+		if wasted > 0 {
+			wasted += loneRefusalTime // for the packets, which carried nothing else
+		}
+		return wasted
+	}
+	e.mu.Lock()
+	e.working += len(batches) - 1
+	e.mu.Unlock()
+	e.submit(batches)
+	return wasted
+}
+
+// admitGroup admits one caller's requests, and returns the time that went on those which it refused.
+//
+// To hold back an application's stream would stop all its tenants for one's flood. So an application answers
+// only for requests that are forbidden or beyond the interface's limits, which it could have seen for itself.
+func (e *exchange) admitGroup(group callerGroup) (passes []pass, wasted time.Duration) {
+	caller, now := group.caller, e.server.now()
+	passes = make([]pass, 0, len(group.encoded))
+	for _, bytes := range group.encoded {
 		var p pass
 		request, refusal := e.server.decode(e.ctx, caller, bytes)
 		if refusal == nil {
@@ -247,30 +280,23 @@ func (e *exchange) admit(caller *pb.Credential, encoded [][]byte) (wasted time.D
 			wasted += refusalTime(batchedRefusalTime, request, len(bytes))
 		}
 	}
-	if len(passes) == 0 {
-		e.worked()
-		if wasted > 0 {
-			wasted += loneRefusalTime // for the packets, which carried nothing else
-		}
-		return wasted
-	}
-	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
-	b.spell, b.served = e.spell, e.mailbox.served
-	e.submit(b)
-	return wasted
+	return passes, wasted
 }
 
-// submit starts a batch. One with writes is not attended, since a large commit takes milliseconds to
+// submit starts the batches of one message. One with writes is not attended, since a large commit takes milliseconds to
 // hand to the backend, and the answers to earlier writes should not wait for that.
-func (e *exchange) submit(b *batch) {
+func (e *exchange) submit(batches []*batch) {
 	_, plain := e.wire.(*frameWire)
-	onlyReads := !slices.ContainsFunc(b.passes, func(p pass) bool { return p.writes })
+	arrived := batches[0].arrived
+	onlyReads := !slices.ContainsFunc(batches, (*batch).hasWrites)
 	if onlyReads {
-		e.server.crowd.noteBatch(&e.readBatches, b.arrived)
+		e.server.crowd.noteBatch(&e.readBatches, arrived)
 	}
-	if plain && onlyReads && b.arrived >= e.slowUntil {
-		e.attend(b)
-	} else {
+	if plain && onlyReads && arrived >= e.slowUntil {
+		e.attend(batches)
+		return
+	}
+	for _, b := range batches {
 		b.submit(false)
 	}
 }

@@ -80,13 +80,16 @@ const (
 //
 // A read is never cut short, and the stream's next requests wait behind it. From a slow disk, one read at a time
 // could not keep up with them. So after a slow batch the reads go to the workers, where they overlap.
-func (e *exchange) attend(b *batch) {
+func (e *exchange) attend(batches []*batch) {
 	e.mu.Lock()
 	e.attended = true
 	e.mu.Unlock()
-	b.submit(true)
-	if now := e.server.now(); now.Sub(b.arrived) > slowBatch {
-		e.slowUntil = now.Add(slowFactor * now.Sub(b.arrived))
+	arrived := batches[0].arrived
+	for i, b := range batches {
+		b.submit(i == 0 || e.server.now().Sub(arrived) < turnTime)
+	}
+	if now := e.server.now(); now.Sub(arrived) > slowBatch {
+		e.slowUntil = now.Add(slowFactor * now.Sub(arrived))
 	}
 
 	e.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
-	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -27,6 +27,7 @@ type frameWire struct {
 	*securedConnection
 	intake *intake
 	payer  quota.Payer
+	shared *sharedStream // nil unless it is a gateway's
 	wanted context.Context // ends with the exchange or the connection
 
 	reading sync.Mutex
@@ -56,17 +57,25 @@ func (s *Server) serveFrames(c *securedConnection) {
 	}
 }
 
-// hello reads the preface and the caller's Authorization header.
-func (f *frameWire) hello(s *Server) (auth.Hash, error) {
+// hello reads the preface and the caller's Authorization header. It returns what [Server.caller] needs.
+func (f *frameWire) hello(s *Server) (token any, _ error) {
 	header := make(codec.Frame, len(frames.Preface))
 	if _, err := io.ReadFull(f.reader, header); err != nil || string(header) != frames.Preface {
-		return auth.Hash{}, validate.Invalid("this port speaks gRPC and %s", frames.Protocol)
+		return nil, validate.Invalid("this port speaks gRPC and %s", frames.Protocol)
 	}
 	if err := f.read(&header, limits.HeaderBytes); err != nil {
-		return auth.Hash{}, err
+		return nil, err
 	}
 	f.consumed(len(header))
-	token, caller, refusal := s.authenticate(f.raw, string(header))
+	if scheme, shown, _ := strings.Cut(string(header), " "); scheme == frames.Gateway {
+		f.shared = newSharedStream(f.raw)
+		f.payer = quota.PayerOf(f.shared.name(), "")
+		if shown != "" {
+			_, _ = f.shared.identify(f.wanted, s, shown) // If it has been revoked, the stream starts as a stranger's.
+		}
+		return f.shared, nil
+	}
+	token, caller, refusal := s.authenticate(f.wanted, f.raw, string(header))
 	if refusal != nil {
 		return token, refusal
 	}
@@ -79,6 +88,9 @@ func (f *frameWire) receive(batch *codec.Frame) error {
 	f.reading.Lock()
 	defer f.reading.Unlock()
 	header, err := f.reader.Peek(frames.HeaderBytes)
+	if err == nil && frames.Length(header) > smallFrameBytes && f.shared != nil && !f.shared.proven() {
+		return errStranger
+	}
 	if err != nil || frames.Length(header) <= smallFrameBytes || frames.Length(header) > limits.BatchBytes {
 		return f.read(batch, limits.BatchBytes) // which meets the same error, if there was one
 	}

@@ -19,11 +19,15 @@ import (
 type framesCaller struct{ net.Conn }
 
 func dialFrames(t *testing.T, s *Server, token string) framesCaller {
+	return greet(t, s, "Bearer "+token)
+}
+
+func greet(t *testing.T, s *Server, hello string) framesCaller {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go s.ServeGRPCOn(listener)
 	c := framesCaller{must(net.Dial("tcp", listener.Addr().String()))}
 	t.Cleanup(func() { c.Close() })
-	must(c.Write(append([]byte(frames.Preface), frames.Wrap([]byte("Bearer "+token), false)...)))
+	must(c.Write(append([]byte(frames.Preface), frames.Wrap([]byte(hello), false)...)))
 	return c
 }
 

@@ -101,7 +101,7 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
 		return s.tolerate(ctx)
 	}
-	token, _, refusal := s.authenticate(connectionOf(ctx).raw, strings.Join(call.Header.Get("authorization"), ","))
+	token, _, refusal := s.authenticate(ctx, connectionOf(ctx).raw, strings.Join(call.Header.Get("authorization"), ","))
 	if refusal != nil {
 		return nil, statusOf(refusal)
 	}
@@ -110,6 +110,9 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 
 // caller returns the credential of a call that passed the screen, as it is now.
 func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
+	if shared, is := ctx.Value(tokenKey{}).(*sharedStream); is {
+		return shared.holder.Load(), nil
+	}
 	return s.keyring.Identify(ctx.Value(tokenKey{}).(auth.Hash))
 }
 

@@ -35,7 +35,7 @@ func (s *Server) newHTTP() *http.Server {
 type overHTTP struct{ *Server }
 
 func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
-	_, caller, refusal := s.authenticate(httpConnectionOf(r.Context()).connection, r.Header.Get("Authorization"))
+	_, caller, refusal := s.authenticate(r.Context(), httpConnectionOf(r.Context()).connection, r.Header.Get("Authorization"))
 	return caller, refusal
 }
 

@@ -171,7 +171,7 @@ func (l *lane) serve(t task, shed bool, now, until machine.Instant) ([]pass, mac
 	case shed:
 		t.refuse(t.passes, errNoTime)
 	default:
-		l.server.config.Backend.Read(t.actor, func(read func(*pb.Request) bool) {
+		l.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
 			for more := true; more && len(t.passes) > 0 && now < until; t.passes = t.passes[1:] {
 				p, began := &t.passes[0], now
 				if request := p.request; l.divert(t.batch, t.passes[:1], began) {

@@ -12,7 +12,7 @@
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
 //   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
 //     to a payer or to a connection.
-//   - No token is logged, or kept other than as a hash.
+//   - No token is logged, and a node keeps none other than as a hash.
 package api
 
 import (
@@ -56,6 +56,8 @@ type Backend interface {
 // Config is what a server needs.
 type Config struct {
 	Backend Backend
+	// Upstream is set in a gateway, and is then given every request in place of the backend.
+	Upstream Upstream
 	// Node is this node's name.
 	Node string
 	// Region is this node's region.

@@ -23,14 +23,14 @@ type Hash = [sha256.Size]byte
 // HashOf hashes a token.
 func HashOf(token string) Hash { return sha256.Sum256([]byte(token)) }
 
-// Bearer returns the hash of the token in an Authorization header.
-func Bearer(header string) (Hash, *pb.Error) {
+// Bearer returns the token in an Authorization header.
+func Bearer(header string) (string, *pb.Error) {
 	scheme, token, _ := strings.Cut(header, " ")
 	token = strings.TrimSpace(token)
 	if token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return Hash{}, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, `send the header "Authorization: Bearer TOKEN"`)
+		return "", pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, `send the header "Authorization: Bearer TOKEN"`)
 	}
-	return HashOf(token), nil
+	return token, nil
 }
 
 // Directory is where credentials are kept. It is safe from any goroutine.

@@ -33,7 +33,7 @@ func forApplications(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Get, *pb.Request_Commit, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant,
 		*pb.Request_ListTenants, *pb.Request_ReadLog, *pb.Request_ListStranded, *pb.Request_Resolve,
-		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes:
+		*pb.Request_ListTakeovers, *pb.Request_ListLosses, *pb.Request_Status, *pb.Request_Routes, *pb.Request_WhoAmI:
 		return true
 	}
 	return false
@@ -46,7 +46,7 @@ func forTenant(tenant string, request *pb.Request) bool {
 	case *pb.Request_Resolve:
 		owner, ok := shard.TenantOfStranded(request.GetResolve().GetId())
 		return ok && owner == tenant
-	case *pb.Request_Routes:
+	case *pb.Request_Routes, *pb.Request_WhoAmI:
 		return true
 	}
 	return false

@@ -28,6 +28,20 @@ func Batch(requests [][]byte, batch []byte) ([][]byte, *pb.Error) {
 	return requests, nil
 }
 
+// Envelope returns the id and the bearer token of an encoded request, as far as they can be read.
+func Envelope(encoded []byte) (id uint64, bearer []byte) {
+	for fields := 0; len(encoded) > 0 && fields < limits.MessageFields; fields++ {
+		var f field
+		switch f, encoded, _ = nextField(encoded); f.number { // What is damaged has no rest, and Measure refuses it.
+		case idField:
+			id = f.integer
+		case bearerField:
+			bearer = f.bytes
+		}
+	}
+	return id, bearer
+}
+
 // Outline is what is known of an encoded request before it is decoded.
 //
 // Two bytes of protobuf can stand for an empty message that takes a hundred in memory. So a request is first

@@ -27,6 +27,7 @@ var (
 	requestDescriptor = (&pb.Request{}).ProtoReflect().Descriptor()
 	requestShape      = shapeOf(requestDescriptor)
 	idField           = requestDescriptor.Fields().ByName("id").Number()
+	bearerField       = requestDescriptor.Fields().ByName("bearer").Number()
 )
 
 // shape is a message's descriptor, in a form that is quick to consult.

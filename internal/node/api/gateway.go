@@ -1,0 +1,90 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Upstream is the cluster as a gateway's server sees it. It is safe from any goroutine.
+type Upstream interface {
+	// Learn sees that the backend's directory has a token, if the token is valid. It may have to ask a node.
+	Learn(ctx context.Context, token string, hash auth.Hash) *pb.Error
+	// Forward is [Backend.Submit] for every kind of request. It starts no further attempt once gone is closed.
+	Forward(gone <-chan struct{}, actor string, requests []*pb.Request, reply func(*pb.Response))
+}
+
+// sharedStream is a gateway's stream, in which each request has its own caller's token.
+//
+// A gateway has no secret, so anybody can claim to be one, and the claim must gain them nothing. Each request is judged
+// and charged as if its caller had sent it alone. What the stream itself costs is charged to the strangers until it
+// has shown a valid token, and from then on to its address. If it were charged to that token instead, then one
+// caller's flood or revocation would stop all the other callers of the gateway.
+type sharedStream struct {
+	from   *connection
+	holder atomic.Pointer[pb.Credential] // has no role, so it is allowed nothing
+}
+
+var (
+	stranger    = &pb.Credential{}
+	errStranger = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a gateway's stream must show a valid token before it sends a large batch")
+)
+
+func newSharedStream(from *connection) *sharedStream {
+	shared := &sharedStream{from: from}
+	shared.holder.Store(stranger)
+	return shared
+}
+
+func (shared *sharedStream) name() string { return "gateway@" + shared.from.address.String() }
+
+func (shared *sharedStream) proven() bool { return shared.holder.Load() != stranger }
+
+func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
+	_, caller, refusal := s.identify(ctx, token)
+	if refusal == nil && !shared.proven() {
+		shared.holder.Store(&pb.Credential{Name: shared.name()})
+		shared.from.usedBy(shared.name())
+	}
+	return caller, refusal
+}
+
+// callerGroup is the encoded requests of one batch that one caller sent.
+type callerGroup struct {
+	caller  *pb.Credential
+	encoded [][]byte
+}
+
+// byCaller parts a shared stream's batch. It refuses the requests whose tokens are bad, and says how many those were.
+func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []callerGroup, refused int) {
+	places := map[string]int{}
+	var latest []byte
+	place := -1
+	for _, request := range encoded {
+		id, bearer := validate.Envelope(request)
+		if place < 0 || !bytes.Equal(bearer, latest) {
+			var known bool
+			if place, known = places[string(bearer)]; !known {
+				caller, refusal := shared.identify(e.ctx, e.server, string(bearer))
+				if refusal != nil {
+					e.refuse(id, refusal)
+					place, refused = -1, refused+1
+					continue
+				}
+				place, groups = len(groups), append(groups, callerGroup{caller: caller})
+				places[string(bearer)] = place
+			}
+			latest = bearer
+		}
+		groups[place].encoded = append(groups[place].encoded, request)
+	}
+	return groups, refused
+}
+
+func whoAmI(id uint64, caller *pb.Credential) *pb.Response {
+	return &pb.Response{Id: id, Body: &pb.Response_Caller{Caller: &pb.Credential{Name: caller.Name, Role: caller.Role, Tenant: caller.Tenant}}}
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"tidewell.dev/homeport/internal/frames"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func borne(token string, request *pb.Request) *pb.Request {
+	request.Bearer = token
+	return request
+}
+
+// answers returns the next so many responses, by id.
+func (c framesCaller) answers(t *testing.T, count int) map[uint64]*pb.Response {
+	t.Helper()
+	responses := map[uint64]*pb.Response{}
+	for len(responses) < count {
+		batch, refusal := c.receive()
+		if refusal != nil {
+			t.Fatalf("the stream ended: %v", refusal)
+		}
+		for _, response := range batch.Responses {
+			responses[response.Id] = response
+		}
+	}
+	return responses
+}
+
+func TestEachRequestOfAGatewayIsJudgedByItsOwnToken(t *testing.T) {
+	s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+		if request.Bearer != "" {
+			t.Error("a token reached the backend")
+		}
+		return record([]byte("1"))
+	}))
+	c := greet(t, s, frames.Gateway+" "+adminToken)
+	c.send(borne(adminToken, get(1, "other")), borne(tenantToken, get(2, "other")), borne("a guess", get(3, "acme")),
+		borne(tenantToken, get(4, "acme")), get(5, "acme"), borne(adminToken, get(6, "acme")),
+		borne(tenantToken, &pb.Request{Id: 7, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}))
+	responses, got := c.answers(t, 7), map[uint64]string{}
+	for id, response := range responses {
+		got[id] = response.GetError().GetCode().Name()
+	}
+	const served = "unspecified"
+	want := map[uint64]string{1: served, 2: "forbidden", 3: "unauthenticated", 4: served, 5: "unauthenticated", 6: served, 7: served}
+	if !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if caller := responses[7].GetCaller(); caller.GetTenant() != "acme" || caller.SecretHash != nil {
+		t.Errorf("the tenant's token was said to be of %v", caller)
+	}
+}
+
+func TestARevocationRefusesAWaitingReadAndSparesTheGatewaysStream(t *testing.T) {
+	backend, held := holding()
+	s, _ := start(t, backend)
+	c := greet(t, s, frames.Gateway+" "+tenantToken)
+	c.send(borne(tenantToken, get(1, "acme")))
+	reply := <-held
+	backend.revoked.Store(true)
+	reply(record([]byte("1")))
+	if got := c.answers(t, 1)[1]; got.GetError().GetCode() != pb.Code_CODE_UNAUTHENTICATED {
+		t.Errorf("a read that waited while its token was revoked got %v", got)
+	}
+	c.send(borne(adminToken, get(2, "acme")))
+	(<-held)(record([]byte("1")))
+	if got := c.answers(t, 1)[2]; got.GetGet() == nil {
+		t.Errorf("the gateway's other caller got %v", got)
+	}
+}
+
+func TestAStrangerWhoClaimsToBeAGatewayMaySendNoLargeBatch(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	large := borne(adminToken, get(2, strings.Repeat("x", smallFrameBytes)))
+	c := greet(t, s, frames.Gateway+" a guess")
+	c.send(large)
+	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
+
+	c = greet(t, s, frames.Gateway)
+	c.send(borne(tenantToken, get(1, "acme")))
+	c.answers(t, 1)
+	c.send(large)
+	c.answers(t, 1)
+}
