@@ -198,6 +198,49 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
+// Neither region is waiting when they meet, so only the vouches can call for the doubt.
+func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	old := c.disks(west)
+	forgotten := c.takeOverUnseen()
+	c.sever()
+	c.restartWith(west, old)
+	c.start(east)
+	c.Run(5 * time.Second)
+	c.must(east, vouch("region"))
+	c.must(west, vouch("region"))
+	c.Run(5 * time.Second)
+	c.reunite()
+	c.Run(2 * time.Second)
+	c.demandHigherEpochs(east, forgotten)
+}
+
+// East has only slept, so it would take West's grant at once, and write below the takeover until the doubt was agreed.
+func TestARegionThatOwesADoubtGrantsNothing(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	old := c.disks(west)
+	c.sever()
+	forgotten := c.takeOverFromFrozen(west, nil)
+	c.restartWith(west, old)
+	c.Run(5 * time.Second)
+	c.must(west, vouch("region"))
+	c.thaw(east)
+	c.Run(3 * time.Second)
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
+		var e leasepb.Envelope
+		return topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
+			e.GetAsk().GetCharter().GetReservation().GetAgreed()+e.GetRegionAnswer().GetReservation().GetAgreed() > 0
+	})
+	c.Run(3 * time.Second)
+	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))
+	c.heal()
+	c.demandHigherEpochs(east, forgotten)
+}
+
 func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
 	c := newCluster(t, twoSites)
 	for tenant, home := range map[string]pb.Region{"acme": east, "bolt": west} {

@@ -265,7 +265,7 @@ var mutants = []mutant{
 	},
 	{
 		"use a doubt that the other region has not agreed",
-		[]edit{{"lease/amend.go", " && k.farReservation.GetAgreed() >= k.proposedDoubts", ""}},
+		[]edit{{"lease/doubt.go", " && k.farReservation.GetAgreed() >= k.proposedDoubts", ""}},
 		catcher{"internal/core", "TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover"},
 	},
 	{
@@ -292,6 +292,21 @@ var mutants = []mutant{
 		"trust a vouch to rule out a forgotten takeover",
 		[]edit{{"lease/keeper.go", " || k.charter.GetVouched(),", ","}},
 		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch"},
+	},
+	{
+		"let a vouch cancel a doubt",
+		[]edit{{"lease/amend.go", "c.GetDoubtOwed() || k.waiting()", "false"}},
+		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches"},
+	},
+	{
+		"concede while a doubt is owed",
+		[]edit{{"lease/presence.go", " && !k.charter.GetDoubtOwed()", ""}},
+		catcher{"internal/core", "TestARegionThatOwesADoubtGrantsNothing"},
+	},
+	{
+		"keep a vote that a late ask may release",
+		[]edit{{"lease/amend.go", "return &amendment{charter: c, what: \"confirmed by the witness\"}", "c.Voted = k.charter.GetVoted()\nreturn &amendment{charter: c}"}},
+		catcher{"internal/core", "TestALateAskReleasesTheVoteOfARulerThatTheWitnessHasConfirmed"},
 	},
 	{
 		"raise a tenant twice for one doubt",

@@ -43,6 +43,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	c := k.charter.CloneVT()
 	switch {
 	case k.vouch:
+		c.DoubtOwed = c.GetDoubtOwed() || k.waiting()
 		k.confirm(c)
 		// Only a ruler may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
@@ -51,16 +52,22 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case c.GetReservation().Lacks(k.farReservation):
 		c.Reservation = c.GetReservation().Hearing(k.farReservation)
 		return &amendment{charter: c, what: "took a step towards agreeing a doubt"}
+	case k.mustPropose() && now.Sub(k.awake) >= listen:
+		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextDoubts()})
+		return &amendment{charter: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
 		k.adopt(c)
 		return &amendment{charter: c, what: "learned of a later reign"}
+	case c.GetDoubtOwed() && k.doubtAgreed():
+		k.countDoubt(c)
+		return &amendment{charter: c, what: "agreed a doubt that a vouch had put off"}
 	case k.rules() && k.settled == c.GetReign().GetTerm():
 		c.Reign.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
 		return &amendment{charter: c, what: "reinstated the other region"}
-	case k.hasVote() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
+	case k.hasVote() && k.witness.GetGranted() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
 		k.decide(now, c)
 		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
 		return &amendment{charter: c, what: "took over, with the witness's vote"}
@@ -79,19 +86,18 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 	switch {
 	case now.Sub(k.awake) < listen:
 		return nil // the witness or a node may know of a reign that both directories have missed
-	case k.needsDoubt() && k.proposedDoubts == 0:
-		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextDoubts()})
-		return &amendment{charter: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
-	case k.farHeard != 0 && k.farReservation.GetAgreed() >= k.proposedDoubts:
+	case k.doubtAgreed():
 		k.confirm(c)
-		c.Reign = c.GetReign().WithDoubts(k.proposedDoubts)
+		k.countDoubt(c)
 		return &amendment{charter: c, what: "confirmed by the other region"}
 	case k.rules() && k.hasVote() && k.share.present(now) && !k.share.reign.Outranks(c.GetReign()):
 		// The decision is on this region's own disks, the vote still stands and no operator can have
 		// overridden it, so nothing has been decided since. A directory that had to be told of its own
 		// reign gets no such credit.
+		//
+		// The ruler does not keep its vote. The witness does not believe a waiting directory, so an ask from
+		// before the restart may yet arrive and release it. It regains the vote from an answer that also grants.
 		k.confirm(c)
-		c.Voted = k.charter.GetVoted()
 		return &amendment{charter: c, what: "confirmed by the witness"}
 	default:
 		return nil

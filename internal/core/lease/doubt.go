@@ -28,6 +28,10 @@ import (
 // any step, and leave one region a step ahead. Each use of a count therefore waits one step longer than the use that
 // must not fall below it: the next proposal, an absent region's takeover, any other takeover, and a confirmed
 // region's writes. model/agreement.pml fails without any one of these steps.
+//
+// A vouch ends the wait without the other region, so it only puts the doubt off. The charter records that one is owed,
+// and it is agreed when the regions next meet. By then the other region's lease proves nothing, since it may rest on a
+// vouch too, so the doubt is counted whether or not the word was true.
 
 // doubting is what a keeper has learned about doubts during its leadership.
 type doubting struct {
@@ -42,9 +46,24 @@ type doubting struct {
 	proposedDoubts uint64
 }
 
-// needsDoubt reports whether a waiting region may have forgotten a takeover.
+// needsDoubt reports whether the region may have forgotten a takeover, and has heard the other's reservation.
 func (k *keeper) needsDoubt() bool {
-	return k.farUnsure && k.lossyRestarts != k.charter.GetLossyRestarts()
+	if k.charter.GetDoubtOwed() {
+		return k.farHeard != 0
+	}
+	return k.farUnsure && k.waiting() && k.lossyRestarts != k.charter.GetLossyRestarts()
+}
+
+func (k *keeper) mustPropose() bool { return k.needsDoubt() && k.proposedDoubts == 0 }
+
+// doubtAgreed reports whether the other region has been heard, and has agreed a doubt if one is needed.
+func (k *keeper) doubtAgreed() bool {
+	return k.farHeard != 0 && !k.mustPropose() && k.farReservation.GetAgreed() >= k.proposedDoubts
+}
+
+// countDoubt puts the agreed doubt, if there is one, in the reign.
+func (k *keeper) countDoubt(c *leasepb.Charter) {
+	c.Reign, c.DoubtOwed = c.GetReign().WithDoubts(k.proposedDoubts), false
 }
 
 // nextDoubts returns a count above any that a forgotten takeover may have included.

@@ -36,8 +36,11 @@ func (s *share) extendPresence(from machine.Instant, lasts time.Duration) {
 
 // concedes reports whether the other region may go on as if this one had not taken over. It must
 // follow a quorum read. A region that was deposed while it wrote concedes only once its nodes' leases
-// have run out, since the ruler may be a rival that has already done its waiting.
-func (k *keeper) concedes() bool { return k.current() && !k.rules() && !k.charter.GetLingering() }
+// have run out, since the ruler may be a rival that has already done its waiting. One that owes a doubt
+// may have taken over and forgotten it.
+func (k *keeper) concedes() bool {
+	return k.current() && !k.rules() && !k.charter.GetLingering() && !k.charter.GetDoubtOwed()
+}
 
 // presenceFromWitness takes the witness's report of when the other region last conceded, or this one
 // was last present, which carries it through a quick restart. The witness measured that on its own

@@ -192,6 +192,8 @@ type Charter struct {
 	// The directory's count of lossy restarts when it was last confirmed.
 	LossyRestarts uint64       `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
 	Reservation   *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// A vouch ended a wait, and the doubt that the wait may have called for is yet to be agreed.
+	DoubtOwed     bool `protobuf:"varint,11,opt,name=doubt_owed,json=doubtOwed,proto3" json:"doubt_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Charter) GetReservation() *Reservation {
 		return x.Reservation
 	}
 	return nil
+}
+
+func (x *Charter) GetDoubtOwed() bool {
+	if x != nil {
+		return x.DoubtOwed
+	}
+	return false
 }
 
 // Reservation is how far the regions have come in agreeing a count of doubts, which may not be in any reign yet.
@@ -1191,7 +1200,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xd6\x02\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xf5\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1203,7 +1212,9 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\tlingering\x18\b \x01(\bR\tlingering\x12%\n" +
 	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\x12=\n" +
 	"\vreservation\x18\n" +
-	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"Y\n" +
+	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12\x1d\n" +
+	"\n" +
+	"doubt_owed\x18\v \x01(\bR\tdoubtOwed\"Y\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +

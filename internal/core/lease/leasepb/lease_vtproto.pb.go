@@ -58,6 +58,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Lingering = m.Lingering
 	r.LossyRestarts = m.LossyRestarts
 	r.Reservation = m.Reservation.CloneVT()
+	r.DoubtOwed = m.DoubtOwed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -457,6 +458,16 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtOwed {
+		i--
+		if m.DoubtOwed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Reservation != nil {
 		size, err := m.Reservation.MarshalToSizedBufferVT(dAtA[:i])
@@ -1505,6 +1516,9 @@ func (m *Charter) SizeVT() (n int) {
 		l = m.Reservation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DoubtOwed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2329,6 +2343,26 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtOwed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DoubtOwed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
