@@ -1,8 +1,10 @@
 // How the regions agree a doubt, when any message may be the last and a vouch may end a region's wait at any step.
-// Either region may restart, and either may take over. West may lose its disks. Every word of an operator's is true.
+// Either region may restart, and either may take over. West may lose its disks. Every word of an operator's is true,
+// but for a vouch after that loss.
 //
 // Promise: no region writes under fewer doubts than the other has, and the doubt that follows a forgotten takeover
 // is higher than any that it included. The exception is two rivals that had both been down, which nothing can order.
+// After a false vouch, that doubt comes as soon as the regions meet.
 //
 // doubts.pml turns doubts into epochs. The code is in internal/core/lease/doubt.go.
 
@@ -16,14 +18,16 @@ mtype:rule = {
 	absent_shared, // an absent region's takeover includes every doubt that is shared
 	only_agreed,   // any other takeover leaves out a doubt that the other region may not know to be shared
 	all_agreed,    // but it includes every doubt that is agreed
-	both_agreed    // a region uses its proposal only once the other has agreed it
+	both_agreed,   // a region uses its proposal only once the other has agreed it
+	owe,           // a vouch that ends a wait leaves a doubt owing
+	owed_agreed    // which is agreed in the same steps
 }
 
 typedef Region {
 	byte proposed, shared, agreed; // the reservation in its charter
 	byte doubts;                   // the reign's
 	byte wants;                    // the proposal that it waits for, or 0
-	bool waiting, absent, ruling;
+	bool waiting, owes, absent, ruling;
 	bool wasAbsent;                // when it took over
 	bool forgot                    // it has lost its disks since it was last confirmed
 }
@@ -48,7 +52,8 @@ active [2] proctype directory() {
 	:: d_step {
 		restarts < RESTARTS && _pid == WEST && !other.ruling ->
 		restart(); lost = Max(lost, me.ruling * (me.doubts + 1));
-		me.proposed = 0; me.shared = 0; me.agreed = 0; me.doubts = 0; me.ruling = false; me.wasAbsent = false; me.forgot = true;
+		me.proposed = 0; me.shared = 0; me.agreed = 0; me.doubts = 0; me.ruling = false; me.wasAbsent = false;
+		me.owes = false; me.forgot = true;
 		printf("%d restarts with empty disks\n", _pid)
 	}
 	:: d_step { !me.absent -> me.absent = true; printf("%d is down for some seconds\n", _pid) }
@@ -58,7 +63,7 @@ active [2] proctype directory() {
 		printf("%d hears from the other: proposed %d, shared %d, agreed %d\n", _pid, me.proposed, me.shared, me.agreed)
 	}
 	:: d_step {
-		me.waiting && me.wants == 0 && Heard ->
+		(me.waiting || me.owes) && me.wants == 0 && Heard ->
 		me.wants = (Keeps(fresh) -> me.proposed : me.agreed * !me.forgot) + 1; me.proposed = Max(me.proposed, me.wants);
 		printf("%d proposes doubt %d\n", _pid, me.wants)
 	}
@@ -74,14 +79,23 @@ active [2] proctype directory() {
 		me.waiting = false; me.wants = 0; me.absent = false; me.forgot = false
 	}
 	:: d_step {
-		me.waiting && !me.forgot && !other.ruling && lost == 0 ->
-		me.waiting = false; me.wants = 0; me.absent = false;
+		me.waiting && !other.ruling ->
+		me.waiting = false; me.owes = Keeps(owe); me.absent = false;
 		printf("%d is vouched for\n", _pid)
 	}
+	:: d_step {
+		!me.waiting && me.owes && me.wants != 0 && (Keeps(owed_agreed) -> other.agreed : other.shared) >= me.wants ->
+		me.doubts = Max(Max(me.doubts, other.doubts), me.wants);
+		printf("%d agrees the doubt that it owed, and has %d\n", _pid, me.doubts);
+		assert(_pid != WEST || me.doubts >= lost);
+		lost = lost * (_pid != WEST);
+		me.owes = false; me.wants = 0; me.forgot = false
+	}
+	:: d_step { _pid == WEST && lost != 0 && !me.waiting && !me.owes -> printf("the takeover is forgotten for good\n"); assert(false) }
 
 	// The later of two rivals was down during the earlier's takeover, so it is absent.
 	:: d_step {
-		!me.waiting && !me.ruling && lost == 0 ->
+		!me.waiting && !me.ruling && !me.forgot && lost == 0 ->
 		me.doubts = Max(me.doubts, (me.absent && Keeps(absent_shared) -> Shared : Agreed));
 		printf("%d takes over, with %d doubts\n", _pid, me.doubts);
 		assert(me.doubts >= other.doubts || Tie);

@@ -24,7 +24,10 @@ mtype:rule = {
 	witness_behind,  // nor does the witness
 	restart_waits,   // a restarted directory waits to be confirmed
 	forget_vote,     // a ruler that only the other region confirms no longer grants to itself
-	confirm_vote     // the witness confirms only a ruler whose vote it holds
+	confirm_vote,    // the witness confirms only a ruler whose vote it holds
+	regain_vote,     // which does not grant to itself until the witness has believed it
+	believed_vote,   // a vote that was heard of while waiting allows no takeover
+	disbelieve       // once the witness has believed a restarted directory, it believes no ask from before
 }
 
 // A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
@@ -38,6 +41,7 @@ typedef Charter { byte reign = FIRST; byte attempt = 1; bool voted }
 typedef Region {
 	Charter now;
 	Charter old;        // an earlier one: a stale leader's, a late ask's, or that of old disks
+	bool lateAsk;       // old is from before a restart, and the witness would still believe it
 	byte vote;          // the attempt for which a vote has arrived
 	bool waitingOut;
 	byte over;          // the latest reign under which its shards took over
@@ -58,6 +62,7 @@ bool faulted;
 #define Heeds(c)  (Needs(one_vote, !held[1 - _pid]) && Needs(witness_behind, c.reign >= heard) && !Rules(heard, 1 - _pid))
 
 #define assign(to, from) to.reign = from.reign; to.attempt = from.attempt; to.voted = from.voted
+#define swap(field)      me.now.field = me.now.field ^ me.old.field; me.old.field = me.now.field ^ me.old.field; me.now.field = me.now.field ^ me.old.field
 #define lease()          me.leased = me.now.reign; me.early = !other.waitingOut
 #define lapse(r)         r.leased = 0; r.early = false
 
@@ -67,6 +72,15 @@ bool faulted;
 	held[_pid] = held[_pid] && c.attempt < seen[_pid] + Keeps(later_attempt); \
 	seen[_pid] = (Keeps(never_lower) -> Max(seen[_pid], c.attempt) : c.attempt); \
 	held[_pid] = held[_pid] || c.attempt == seen[_pid] && Rules(c.reign, _pid)
+
+// It reads the charter as it is now, and so believes the directory as it is now.
+#define believe() \
+	read(me.now); \
+	if \
+	:: me.lateAsk && Keeps(disbelieve) -> assign(me.old, me.now) \
+	:: else \
+	fi; \
+	me.lateAsk = false
 
 #define vote(c) \
 	read(c); \
@@ -82,15 +96,15 @@ bool faulted;
 
 #define decide() me.now.reign = Reign(Term(me.now.reign) + 1, _pid); waitOut()
 
-// Asks from before a restart are not believed, and answers to them not taken.
-#define restart() faulted = true; me.waiting = true; me.vote = 0; assign(me.old, me.now); lapse(me); waitOut()
+// Answers to asks from before a restart are not taken. But the asks may still be on their way.
+#define restart() faulted = true; me.waiting = true; me.vote = 0; me.lateAsk = true; lapse(me); waitOut()
 
 active [2] proctype directory() {
 	do
 	// Leases.
 	:: d_step {
 		Acting && Heeds(me.now) ->
-		read(me.now); lease();
+		believe(); lease();
 		printf("the witness grants to %d\n", _pid)
 	}
 	:: d_step {
@@ -102,10 +116,20 @@ active [2] proctype directory() {
 	:: d_step { Acting && Ruling && me.now.voted -> lease(); printf("%d grants to itself\n", _pid) }
 
 	// Votes.
-	:: d_step { Acting -> read(me.now); printf("the witness hears from %d\n", _pid) }
-	:: d_step { Acting -> vote(me.now); printf("%d accuses in attempt %d\n", _pid, me.now.attempt) }
-	:: d_step { !me.waiting -> vote(me.old); printf("%d's accusation in attempt %d arrives late\n", _pid, me.old.attempt) }
-	:: d_step { !me.dead && held[_pid] -> me.vote = seen[_pid]; printf("%d hears of the vote for attempt %d\n", _pid, me.vote) }
+	:: d_step { Acting -> believe(); printf("the witness hears from %d\n", _pid) }
+	:: d_step { Acting -> believe(); vote(me.now); printf("%d accuses in attempt %d\n", _pid, me.now.attempt) }
+	:: d_step { read(me.old); printf("%d's ask in attempt %d arrives late\n", _pid, me.old.attempt) }
+	:: d_step { vote(me.old); printf("%d's accusation in attempt %d arrives late\n", _pid, me.old.attempt) }
+	:: d_step {
+		!me.dead && held[_pid] && Needs(believed_vote, !me.lateAsk) ->
+		me.vote = seen[_pid];
+		printf("%d hears of the vote for attempt %d\n", _pid, me.vote)
+	}
+	:: d_step {
+		Acting && Ruling && !me.now.voted && me.vote == me.now.attempt && Heeds(me.now) ->
+		me.now.voted = true;
+		printf("%d regains its vote\n", _pid)
+	}
 	:: d_step {
 		Acting && me.now.attempt < ATTEMPTS && !Ruling ->
 		me.now.attempt++;
@@ -138,8 +162,8 @@ active [2] proctype directory() {
 	}
 	:: d_step { Acting -> adopt(heard); printf("%d hears the witness\n", _pid) }
 	:: d_step {
-		!me.dead && me.waiting && Needs(confirm_vote, Ruling && me.vote == me.now.attempt && heard <= me.now.reign) ->
-		me.waiting = false;
+		!me.dead && me.waiting && Needs(confirm_vote, Ruling && held[_pid] && seen[_pid] == me.now.attempt && heard <= me.now.reign) ->
+		me.waiting = false; me.now.voted = me.now.voted && !Keeps(regain_vote);
 		printf("the witness confirms %d\n", _pid)
 	}
 
@@ -147,7 +171,7 @@ active [2] proctype directory() {
 	:: d_step { _pid == WEST && !faulted -> assign(me.old, me.now); printf("West's charter is copied\n") }
 	:: d_step {
 		_pid == WEST && !faulted ->
-		assign(me.now, me.old); me.over = 0; restart();
+		swap(reign); swap(attempt); swap(voted); me.over = 0; restart();
 		printf("West restarts from old disks\n")
 	}
 	:: d_step {
