@@ -162,13 +162,16 @@ func (c *clients) tenants(region pb.Region) (tenants []*pb.Tenant, err error) {
 }
 
 // writeEverywhere writes to every tenant, through either region.
-func (c *clients) writeEverywhere() error {
-	tenants, err := c.tenants(pb.East)
+func (c *clients) writeEverywhere() error { return c.writeThrough(regions[:]...) }
+
+// writeThrough writes to every tenant, through any of those regions.
+func (c *clients) writeThrough(through ...pb.Region) error {
+	tenants, err := c.tenants(through[0])
 	for _, tenant := range tenants {
 		c.lastWrites++
 		op := &pb.Op{Key: "last", Value: fmt.Appendf(nil, `{"last":%d}`, c.lastWrites)}
 		commit := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant.Name, Ops: []*pb.Op{op}}}}
-		if err := refusal(c.record(c.ask(pick(c.r.world.Rand, regions[:]...), commit))); err != nil {
+		if err := refusal(c.record(c.ask(pick(c.r.world.Rand, through...), commit))); err != nil {
 			return err
 		}
 	}

@@ -53,13 +53,16 @@ func (f *fault) loseRegionDisks() {
 	if f.regionLost == f.region.Other() || f.destroyed[f.region] != nil {
 		return
 	}
-	again := f.regionLost == f.region
-	f.regionLost, f.diskLost[f.region] = f.region, true
 	empty := f.chance(0.4)
-	if again && !empty && f.latest[f.region] > 0 {
+	if f.regionLost == f.region && !empty && f.latest[f.region] > 0 {
 		// These disks may hold a takeover that the other region never saw, and has since made its own against.
 		f.noteLasting(history.Rivals, f.region)
 	}
+	f.swapRegionDisks(empty)
+}
+
+func (f *fault) swapRegionDisks(empty bool) {
+	f.regionLost, f.diskLost[f.region] = f.region, true
 	f.note(f.kind, f.region.Name(), "empty", empty)
 	f.noteLasting(history.LostDisks, f.region)
 	if !empty {

@@ -20,9 +20,9 @@ type network struct {
 type impairment struct {
 	on    route
 	until time.Duration
-	// loss is the share that is lost. Of the rest, each takes up to jitter longer.
-	loss   float64
-	jitter time.Duration
+	// loss is the share that is lost. Of the rest, each takes longer by delay, and by up to jitter more.
+	loss          float64
+	delay, jitter time.Duration
 	// holds keeps messages until the end and delivers them then, as TCP does over a link that heals.
 	holds bool
 }
@@ -60,7 +60,7 @@ func (n *network) delay(from, to machine.Peer) (d time.Duration) {
 		if !n.applies(&i, from, to) {
 			continue
 		}
-		d += n.world.Between(0, i.jitter)
+		d += i.delay + n.world.Between(0, i.jitter)
 		if i.holds {
 			d = max(d, i.until-n.world.Now())
 		}

@@ -77,11 +77,15 @@ type run struct {
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
 	r := newRun(seed, logs, drawSetting)
+	if plan := rand.New(rand.NewPCG(seed, 43)); !r.twoSites && plan.IntN(2) == 0 {
+		return r.through(r.suffer, func() { r.encore(plan) })
+	}
 	return r.through(r.suffer)
 }
 
-// through forms the cluster, puts it through an ordeal, and judges it.
-func (r *run) through(ordeal func()) (result Result) {
+// through forms the cluster, and puts it through each ordeal in turn. The history is judged after each, so that
+// what a later fault excuses, such as a loss of disks, hides nothing that went wrong before it.
+func (r *run) through(ordeals ...func()) (result Result) {
 	result = Result{Setting: r.String(), History: r.history}
 	defer func() {
 		if p := recover(); p != nil {
@@ -92,14 +96,22 @@ func (r *run) through(ordeal func()) (result Result) {
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
 	}()
 
-	for _, part := range []func(){r.form, ordeal, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe} {
-		if part(); len(r.errs) > 0 {
-			return result
+	judge := func() {
+		r.checkFences()
+		result.Report = history.Check(r.history)
+		if err := result.Report.Err(); err != nil {
+			r.errs = append(r.errs, err)
 		}
 	}
-	r.checkFences()
-	result.Report = history.Check(r.history)
-	r.errs = append(r.errs, result.Report.Err())
+	parts := []func(){r.form}
+	for _, ordeal := range ordeals {
+		parts = append(parts, ordeal, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe, judge)
+	}
+	for _, part := range parts {
+		if part(); len(r.errs) > 0 {
+			break
+		}
+	}
 	return result
 }
 
@@ -176,6 +188,11 @@ func (r *run) suffer() {
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.world.Run(r.duration)
+	r.calmDown()
+}
+
+// calmDown waits for the last fault to be undone, and stops the clients.
+func (r *run) calmDown() {
 	r.world.RunUntil(time.Hour, func() bool { return r.active == 0 || len(r.errs) > 0 })
 	r.world.Run(2 * time.Second)
 	r.clients.stop()
