@@ -85,10 +85,10 @@ We swept again, with new seeds or new settings. No run showed a fault of the sys
 | Those, other disasters and freezes, between two sites | 4,200 | 4: two more such repeats; the later of a tie blamed for writing; rivals that the simulator had not declared |
 | Disasters, false words, lost disks, freezes and moves, after those corrections | 1,200 | 0 |
 
-## Two vouches, not mended
+## Two vouches
 
 Seed 6126064, one of 30,132 on `0c46151`, has two sites. West takes over, writes under epoch 2, and comes back on older disks. Both regions restart during a cut, and each is vouched for.
 When they meet, tenants are still written under epoch 1.
 
 From the seed's log and a reading of `needsDoubt`, the cause is that only a region that is still waiting proposes a doubt. One vouch is covered, since the other region then waits and proposes it. After two, nobody waits.
-A likely mend is for the charter to record that it was vouched for on disks that were not proved current, and to agree a doubt at the next meeting. That changes the protocol, so it belongs in `model/doubts.pml` first. It is not built.
+A likely mend is for the charter to record that it was vouched for on disks that were not proved current, and to agree a doubt at the next meeting. That changes the protocol, so it belongs in `model/doubts.pml` first. It was [built the next day](a-late-ask-and-two-vouches.md).
