@@ -193,3 +193,25 @@ func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
 		t.Fatalf("a replay would undo the delete: %v", put)
 	}
 }
+
+// Only a salvage knows that it continues a branch. A rejoin would file East's second write under its own term, and
+// so as a branch that began after West's delete. So once part of a salvage is filed, no rejoin may finish it.
+func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
+	east, west := twins(t)
+	east.put("b", "1")
+	west.takeOver()
+	west.put("a", "")
+	east.beginSalvage(west)
+	east.salvageTo(west)
+	east.giveUpReseed()
+	east.put("a", "1")
+	west.takeOverIn(4)
+
+	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT(), Echo: east.Account().Incarnation}}})
+	if east.Account().AwaitsSeed() {
+		east.salvageTo(west)
+		east.stage(west.pieces())
+	}
+	east.rejoin(west)
+	bothSay(t, east, west, noConflict, conflictWritten)
+}
