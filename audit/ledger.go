@@ -32,10 +32,11 @@ func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 		}
 	}
 	replays, discards := t.decisions(item, "replay"), t.decisions(item, "discard")
+	discardedAlike := func(other answer) bool { return other.IdempotencyKey == v.id && len(t.decisions(other, "discard")) > 0 }
 	fair := map[string]bool{
 		"open":       again == nil,
 		"replayed":   again != nil && len(replays) > 0,
-		"discarded":  len(discards) > 0,
+		"discarded":  slices.ContainsFunc(t.ledger, discardedAlike),
 		"superseded": again != nil && len(t.attempts[v.id]) > 1 || len(t.applied[v.id]) > 2,
 	}[item.State]
 	j.demand("P1 a ledger item's state is true", fair, item.ID, item.State, v.place)
@@ -46,9 +47,27 @@ func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 
 	forced := slices.ContainsFunc(replays, func(k *call) bool { return k.Force })
 	if item.State == "replayed" && again != nil && !forced {
-		unchanged := !slices.ContainsFunc(item.Ops, func(o itemOp) bool { return again.parent.doc(o.Key) != string(o.Before) })
+		unchanged := !slices.ContainsFunc(item.Ops, func(o itemOp) bool {
+			return again.parent.doc(o.Key) != string(o.Before) && !t.replayedEarlier(again.parent.lastToWrite(o.Key), item)
+		})
 		j.demand("P1 an unforced replay overwrites nothing", unchanged, replays, again.place)
 	}
+}
+
+// lastToWrite returns the latest version up to v that put or deleted a key, or nil.
+func (v *version) lastToWrite(key string) *version {
+	for v != nil && !slices.ContainsFunc(v.ops, func(o op) bool { return o.Key == key }) {
+		v = v.parent
+	}
+	return v
+}
+
+// replayedEarlier says that a version is the replay of a write that was stranded under an earlier epoch than the item.
+func (t *tenant) replayedEarlier(v *version, item answer) bool {
+	hasItem := func(matches func(answer) bool) bool {
+		return slices.ContainsFunc(t.ledger, func(other answer) bool { return other.IdempotencyKey == v.id && matches(other) })
+	}
+	return v != nil && hasItem(func(a answer) bool { return a.State == "replayed" }) && hasItem(func(a answer) bool { return a.Epoch < item.Epoch })
 }
 
 // checkDecision holds an acknowledged replay or discard to P1. Like any write it may be stranded, but only if the regions parted.

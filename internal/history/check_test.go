@@ -117,6 +117,8 @@ func TestAllowed(t *testing.T) {
 			s.survives(put("a", "3"))
 			s.ledgerSays(superseded)
 		},
+		"a later branch that follows the replay of an earlier one": func(s *story) { s.replaysBeforeStrandedDelete(0) },
+		"a discard that closes its stranded replay":                func(s *story) { s.discardsAfterStrandedReplay(discarded) },
 		"a failed precondition": func(s *story) {
 			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-1.1"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
 		},
@@ -168,6 +170,20 @@ var violations = []struct {
 	}},
 	{ruleConflict, "an item hides a later write of the same document", func(s *story) { s.goesBack(); s.conflictIs(0) }},
 	{ruleConflict, "an item is in doubt for no reason", func(s *story) { s.conflictIs(pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN) }},
+	{ruleConflict, "a later branch is refused for the replay of an earlier one", func(s *story) {
+		s.replaysBeforeStrandedDelete(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN)
+	}},
+	{ruleConflict, "a later branch would undo the retry of an earlier one", func(s *story) {
+		s.replaysBeforeStrandedDelete(0)
+		s.ledgerSays(superseded)
+	}},
+	{ruleResolution, "a discard leaves its stranded replay open", func(s *story) { s.discardsAfterStrandedReplay(pb.StrandedState_STRANDED_STATE_OPEN) }},
+	{ruleResolution, "a discard closes a different write", func(s *story) {
+		s.commit(pb.West, "k5", put("a", "3"), acknowledged(2, 5))
+		s.strandsInWest("k5", "3", discarded, 0)
+		s.resolve(&pb.ResolveRequest{Discard: true}, discarded)
+		s.ledgerSays(discarded)
+	}},
 	{ruleTenantKept, "a tenant vanishes", func(s *story) {
 		s.call(pb.East, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "gone"}}}, s.Calls[0].Response)
 	}},

@@ -14,6 +14,9 @@ func (t *tenant) checkReplay(w, replay *write) {
 		return
 	}
 	for _, op := range w.item.Ops {
+		if t.mayFollowEarlierBranch(w, op.Key, replay.seq-1) {
+			continue
+		}
 		before, _ := w.line.at(op.Key, w.seq-1)
 		if v, sure := t.trunk.at(op.Key, replay.seq-1); sure && !bytes.Equal(v.value, op.Before) && !bytes.Equal(v.value, before.value) {
 			t.violate(ruleResolution, "a replay without force overwrote a change to "+op.Key, w, replay, v)
@@ -31,14 +34,40 @@ func (t *tenant) laterWrite(w *write, key string, seq uint64) *write {
 	if !sure || last.seq() <= w.line.fork {
 		return nil
 	}
-	remade := func(earlier *write) bool {
-		return contentOf(earlier.ops) == contentOf(last.write.ops) &&
-			(earlier.intent == nil || last.write.intent == nil || earlier.intent == last.write.intent)
-	}
-	if slices.ContainsFunc(w.line.writes[:w.seq-w.line.fork-1], remade) || t.doubtful(w.line) {
+	if slices.ContainsFunc(w.line.writes[:w.seq-w.line.fork-1], last.write.mayRepeat) || t.doubtful(w.line) {
 		return nil
 	}
 	return last.write
+}
+
+// mayRepeat reports whether two writes may be of one intent.
+func (w *write) mayRepeat(other *write) bool {
+	return contentOf(w.ops) == contentOf(other.ops) && (w.intent == nil || other.intent == nil || w.intent == other.intent)
+}
+
+// mayFollowEarlierBranch reports whether the last write to a record, up to a position of the trunk, may be an operator's
+// replay of a write from an earlier branch than w's. Unless w's own branch made that write again after w, w comes after it.
+func (t *tenant) mayFollowEarlierBranch(w *write, key string, seq uint64) bool {
+	last, sure := t.trunk.at(key, seq)
+	return slices.ContainsFunc(t.writes, func(earlier *write) bool {
+		if earlier.item == nil || earlier.line == w.line || earlier.epoch >= w.epoch {
+			return false
+		}
+		wasReplayed := func(other *write) bool {
+			return other.item.GetState() == pb.StrandedState_STRANDED_STATE_REPLAYED && other.mayRepeat(earlier)
+		}
+		madeAgain := func(later *write) bool { return later.intent != nil && later.intent == earlier.intent }
+		return slices.ContainsFunc(earlier.ops, func(op *pb.Op) bool { return op.Key == key }) &&
+			(!sure || last.seq() > w.line.fork && last.write.mayRepeat(earlier)) &&
+			slices.ContainsFunc(t.writes, wasReplayed) && !slices.ContainsFunc(w.line.writes[w.seq-w.line.fork:], madeAgain)
+	})
+}
+
+// replaysEarlierEpoch reports whether a surviving write is surely an operator's replay of a write from before w's epoch, and of no other.
+func (t *tenant) replaysEarlierEpoch(survivor, w *write) bool {
+	items := t.itemsLike(survivor)
+	return len(items) == 1 && survivor.intent != nil && items[0].intent == survivor.intent && items[0].epoch < w.epoch &&
+		items[0].item.State == pb.StrandedState_STRANDED_STATE_REPLAYED
 }
 
 // checkConflict judges what the final ledger says a replay of an item would meet.
@@ -51,6 +80,9 @@ func (t *tenant) checkConflict(w *write) {
 		return
 	}
 	for _, op := range w.item.Ops {
+		if t.mayFollowEarlierBranch(w, op.Key, t.trunk.end()) {
+			continue
+		}
 		later := t.laterWrite(w, op.Key, t.trunk.end())
 		if later != nil && (says == 0 || says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && w.item.ConflictKey != "") {
 			t.violate(ruleConflict, "an item does not say that "+op.Key+" has been written since", w.item, later)
@@ -74,7 +106,7 @@ func (t *tenant) mayConflict(w *write) bool {
 	switch key := w.item.ConflictKey; w.item.Conflict {
 	case pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		last, sure := t.trunk.at(key, t.trunk.end())
-		return !sure || last.seq() > w.line.fork
+		return !sure || last.seq() > w.line.fork && !t.replaysEarlierEpoch(last.write, w)
 	case pb.StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		found, _ := w.line.at(key, w.seq-1)
 		return found.seq() > w.line.fork || key == "" && t.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)

@@ -24,9 +24,8 @@ func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 	creates := func(call *Call) bool {
 		return call.Request.GetCreateTenant().GetHome() == item.Home && !call.NotApplied()
 	}
-	decides := func(call *Call) bool {
-		return call.Request.GetResolve().Discard == (item.State == pb.StrandedState_STRANDED_STATE_DISCARDED) && !call.NotApplied()
-	}
+	replays := func(call *Call) bool { return !call.Request.GetResolve().Discard && !call.NotApplied() }
+	discardedAlike := func(other *pb.StrandedWrite) bool { return other.Home == item.Home && t.mayBeDiscarded(other) }
 	if !slices.ContainsFunc(t.calls, creates) {
 		t.violate(ruleLedger, "the ledger has a creation that no client sent", item)
 	}
@@ -35,9 +34,13 @@ func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 		if exists := t.info != nil; exists != (item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_TENANT) {
 			t.violate(ruleConflict, "an open creation must conflict if its tenant exists, and only then", item)
 		}
-	case pb.StrandedState_STRANDED_STATE_REPLAYED, pb.StrandedState_STRANDED_STATE_DISCARDED:
-		if !slices.ContainsFunc(t.resolves[item.Id], decides) {
-			t.violate(ruleResolution, "a creation was resolved though nobody asked for that", item)
+	case pb.StrandedState_STRANDED_STATE_REPLAYED:
+		if !slices.ContainsFunc(t.resolves[item.Id], replays) {
+			t.violate(ruleResolution, "a creation was replayed though nobody asked for that", item)
+		}
+	case pb.StrandedState_STRANDED_STATE_DISCARDED:
+		if !slices.ContainsFunc(t.creations, discardedAlike) {
+			t.violate(ruleResolution, "a creation was discarded though nobody asked for that", item)
 		}
 	}
 	if made := item.State == pb.StrandedState_STRANDED_STATE_REPLAYED || item.State == pb.StrandedState_STRANDED_STATE_SUPERSEDED; made && t.info == nil {

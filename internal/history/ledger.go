@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,6 +16,7 @@ func (t *tenant) checkLedger() {
 		}
 		t.checkDocuments(w)
 		t.checkResolution(w)
+		t.checkDiscard(w)
 		t.checkConflict(w)
 		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey {
 			t.violate(ruleLedger, "an item has the wrong idempotency key", w.acks[0], w.item)
@@ -43,14 +45,15 @@ func (t *tenant) checkDocuments(w *write) {
 func (t *tenant) checkResolution(w *write) {
 	asked := map[pb.StrandedState]bool{pb.StrandedState_STRANDED_STATE_OPEN: true}
 	for _, call := range t.resolves[w.item.Id] {
-		if call.Request.GetResolve().Discard {
-			asked[pb.StrandedState_STRANDED_STATE_DISCARDED] = asked[pb.StrandedState_STRANDED_STATE_DISCARDED] || !call.NotApplied()
-		} else {
+		if !call.Request.GetResolve().Discard {
 			asked[pb.StrandedState_STRANDED_STATE_REPLAYED] = asked[pb.StrandedState_STRANDED_STATE_REPLAYED] || !call.NotApplied()
 		}
 		if told := call.Response.GetResolved(); told != nil && told.State != w.item.State && !t.takeoverMayFollow(w.item, call.Start) {
 			t.violate(ruleResolution, "a resolution was acknowledged and then forgotten", call, w.item)
 		}
+	}
+	if slices.ContainsFunc(t.itemsLike(w), func(other *write) bool { return mayShareKey(w.item, other.item) && t.mayBeDiscarded(other.item) }) {
+		asked[pb.StrandedState_STRANDED_STATE_DISCARDED] = true
 	}
 	// A retry that was itself stranded, or is unknown, may have superseded it too.
 	unclaimedTwin := func(other *write) bool { return other.intent == nil && contentOf(other.ops) == contentOf(w.ops) }
@@ -71,6 +74,44 @@ func (t *tenant) checkResolution(w *write) {
 	case w.item.State == pb.StrandedState_STRANDED_STATE_REPLAYED && twin != nil:
 		t.checkReplay(w, twin)
 	}
+}
+
+// checkDiscard requires a discard to be final for a write that was sent only once. Every other write with its content is
+// then a replay of it, which may have been stranded, and must neither stay open nor be made.
+func (t *tenant) checkDiscard(w *write) {
+	if w.item.State != pb.StrandedState_STRANDED_STATE_DISCARDED || t.disksLostSince(0) {
+		return
+	}
+	content, sent := contentOf(w.ops), 0
+	for _, call := range t.calls {
+		if commit := call.Request.GetCommit(); commit != nil && !call.NotApplied() && contentOf(commit.Ops) == content {
+			sent++
+		}
+	}
+	for _, other := range t.writes {
+		if sent == 1 && contentOf(other.ops) == content && other.item.GetState() != pb.StrandedState_STRANDED_STATE_DISCARDED {
+			t.violate(ruleResolution, "a write was discarded, and a replay of it was not", w.item, other)
+		}
+	}
+}
+
+// itemsLike returns the stranded writes that have w's content.
+func (t *tenant) itemsLike(w *write) []*write {
+	content := contentOf(w.ops)
+	return slices.DeleteFunc(slices.Clone(t.writes), func(other *write) bool { return other.item == nil || contentOf(other.ops) != content })
+}
+
+// mayShareKey reports whether two items may be replayed under one idempotency key. The replay of a write that had none is given one.
+func mayShareKey(a, b *pb.StrandedWrite) bool {
+	given := func(original, replay *pb.StrandedWrite) bool {
+		return original.IdempotencyKey == "" && strings.HasPrefix(replay.IdempotencyKey, "stranded:")
+	}
+	return a == b || a.IdempotencyKey != "" && a.IdempotencyKey == b.IdempotencyKey || given(a, b) || given(b, a)
+}
+
+// mayBeDiscarded reports whether a discard of the item may have been carried out.
+func (t *tenant) mayBeDiscarded(item *pb.StrandedWrite) bool {
+	return slices.ContainsFunc(t.resolves[item.Id], func(call *Call) bool { return call.Request.GetResolve().Discard && !call.NotApplied() })
 }
 
 func hasPut(ops []*pb.Op) bool {

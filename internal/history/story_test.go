@@ -128,6 +128,36 @@ func (s *story) rivalWrites(seq uint64) {
 	})
 }
 
+// strandsInWest has a later takeover strand a fifth write of West's, to the record a, as the item "second".
+func (s *story) strandsInWest(key, value string, state pb.StrandedState, conflict pb.StrandedConflict) {
+	s.inBoth(func(e *ending) {
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "second", Tenant: "shop", Epoch: 2, Seq: 5, Token: "token-2.5", IdempotencyKey: key, Term: 3, State: state, Conflict: conflict, ConflictKey: "a",
+			Ops: []*pb.StrandedOp{{Key: "a", Before: []byte("4"), Value: []byte(value), Current: []byte("4")}},
+		})
+		e.takeover.StrandedWrites++
+		e.tenant.Epoch, e.tokens["token-2.5"] = 4, refused(pb.Code_CODE_STRANDED)
+	})
+}
+
+// replaysBeforeStrandedDelete strands a delete of a, and then has a=3 replayed. The delete is listed with that conflict.
+func (s *story) replaysBeforeStrandedDelete(conflict pb.StrandedConflict) {
+	s.commit(pb.West, "k5", put("a", ""), acknowledged(2, 5))
+	s.strandsInWest("k5", "", pb.StrandedState_STRANDED_STATE_OPEN, conflict)
+	s.resolve(&pb.ResolveRequest{Force: true}, replayed)
+	s.survives(put("a", "3"))
+	s.ledgerSays(replayed)
+	s.inBoth(func(e *ending) { e.logs[pb.West][2].Epoch, e.ledger[1].Ops[0].Current = 4, []byte("3") })
+}
+
+// discardsAfterStrandedReplay strands a replay of a=3, and then has a=3 discarded. The replay ends in that state.
+func (s *story) discardsAfterStrandedReplay(state pb.StrandedState) {
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "item", Force: true}}}, unknown())
+	s.strandsInWest("k3", "3", state, 0)
+	s.resolve(&pb.ResolveRequest{Discard: true}, discarded)
+	s.ledgerSays(discarded)
+}
+
 // losesWrite has East take over in turn and write a key, which it then loses with its disks.
 func (s *story) losesWrite(key string, epoch, seq uint64) {
 	s.fault(Rivals, "east")

@@ -66,6 +66,26 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestATakeoverAmidASalvageLeavesABranchWhole"},
 	},
 	{
+		"replay over a client's retry of what an earlier takeover stranded",
+		[]edit{{"shard/conflict.go", "case !byOperator:", "case false && !byOperator:"}},
+		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
+	},
+	{
+		"replay over a write that the same branch made again later",
+		[]edit{{"shard/conflict.go", "if !earlier && (", "if false && !earlier && ("}},
+		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
+	},
+	{
+		"let a stranded replay outlive the discard of its item",
+		[]edit{{"shard/ledger.go", "item.ReplayOf = e.Resolutions[i].Item", ""}},
+		catcher{"internal/core", "TestADiscardClosesEveryItemOfItsWrite"},
+	},
+	{
+		"let a rejoin finish a salvage",
+		[]edit{{"ownership/meet.go", " && a.Inbox.End >= b.SalvagedAt", ""}},
+		catcher{"internal/core/shard", "TestAnAbandonedSalvageIsNeverFinishedByARejoin"},
+	},
+	{
 		"leave a stranded creation out of the ledger",
 		[]edit{{"shard/ledger.go", "return c.addItem(in, p, e)", ""}},
 		simulator,

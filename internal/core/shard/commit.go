@@ -67,7 +67,7 @@ func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	undo := waitingUndo{floor: c.account.UndoFloor, lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
-	c.supersedeNamesakes(e)
+	c.supersedeRepeats(e)
 	c.attachDictionaries(e)
 	undo.offset = c.append(e)
 	c.keepUndo(undo)

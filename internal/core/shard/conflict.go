@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -125,12 +126,37 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	}
 	switch {
 	case lastSeq > j.fork && !j.remakes(w.Tenant, lastSeq, earlierInBranch):
-		return conflictWritten
+		return j.judgeOtherBranch(lastSeq, found)
 	case stored == nil && foundNone:
 		return noConflict
 	default:
 		// Nothing but its own branch has written the record, so what it found was left by an earlier stranded write.
 		return conflictEarlier
+	}
+}
+
+// judgeOtherBranch judges a record that was last written, at that seq, by something other than the item's own branch.
+//
+// One takeover strands East's put of a record, and the next strands West's delete of it. The put's replay comes after
+// the delete in the tenant's order, but it stands for a write that came before, so the delete may follow it.
+// That does not hold if the put was also made after the delete: if its client retried it, or if West replayed it
+// over the delete. A replay that some other branch lost never saw the delete, and says nothing of their order.
+func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict {
+	w, byOperator := j.item.Write, false
+	for _, remade := range j.remadeBy(w.Tenant, seq) {
+		earlier := cmp.Or(cmp.Compare(remade.Write.Epoch, w.Epoch), cmp.Compare(remade.Write.Seq, w.Seq)) < 0
+		if !earlier && (len(remade.ReplayOf) == 0 || bytes.Equal(branchOf(remade), branchOf(j.item))) {
+			return conflictWritten
+		}
+		byOperator = byOperator || remade.State == replayed
+	}
+	switch {
+	case !byOperator:
+		return conflictWritten
+	case j.awaitsReplay(w.Tenant, found.place()):
+		return conflictEarlier
+	default:
+		return noConflict
 	}
 }
 

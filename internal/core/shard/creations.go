@@ -81,15 +81,9 @@ func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
 
 // appendCreation creates a tenant, and closes the stranded creations that this repeats.
 func (c *change) appendCreation(h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
-	if c.state.CreationsOpen > 0 {
-		for _, name := range c.watchOf(h.Tenant).Creations {
-			var item shardpb.Item
-			if !resolves(resolutions, name) && c.load(c.item(name), &item) && item.State == open && homeOf(&item) == h.Home {
-				resolutions = append(resolutions, &shardpb.Resolution{Item: name, State: superseded})
-			}
-		}
-	}
-	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Doubts: c.account.Outbox.Doubts, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions})
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Doubts: c.account.Outbox.Doubts, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
+	c.supersedeRepeats(e)
+	c.append(e)
 }
 
 func resolves(resolutions []*shardpb.Resolution, item []byte) bool {

@@ -25,11 +25,22 @@ const (
 
 // itemName sorts a tenant's items in the order they were written. In base64 it is the item's id.
 func itemName(p ownership.Position, e *shardpb.Entry) []byte {
-	name := append([]byte(e.Tenant), 0)
-	for _, n := range []uint64{e.Epoch, e.Seq, p.Incarnation} {
-		name = binary.BigEndian.AppendUint64(name, n)
-	}
-	return binary.AppendUvarint(name, p.Offset)
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(itemPrefix(e.Tenant, e.Epoch, e.Seq), p.Incarnation), p.Offset)
+}
+
+func itemPrefix(tenant string, epoch, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append([]byte(tenant), 0), epoch), seq)
+}
+
+// awaitsReplay reports whether a tenant's write is in the ledger, and has not been made again.
+func (s *source) awaitsReplay(tenant string, p itemPlace) (awaits bool) {
+	s.scan(s.item(itemPrefix(tenant, p.epoch, p.seq)), s.item(itemPrefix(tenant, p.epoch, p.seq+1)), func(_, value []byte) bool {
+		var item shardpb.Item
+		s.check(item.UnmarshalVTUnsafe(value))
+		awaits = item.Offset == p.offset && (item.State == open || item.State == discarded)
+		return !awaits
+	})
+	return awaits
 }
 
 // itemPlace is where a write stood in its tenant's order and in its log. Both a stored record and an
@@ -93,8 +104,11 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 
 func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	stamp(e, p)
-	e.Resolutions, e.Dictionaries = nil, nil
 	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
+	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed }); i >= 0 {
+		item.ReplayOf = e.Resolutions[i].Item
+	}
+	e.Resolutions, e.Dictionaries = nil, nil
 	c.storeNewItem(name, item)
 	c.countOpen(item, 1)
 	c.watchItem(name, item)
@@ -111,7 +125,7 @@ func (c *change) countOpen(item *shardpb.Item, sign int) {
 
 // filing gathers what the other region's stranded entries call for in this one.
 type filing struct {
-	retried []*shardpb.Resolution
+	decided []*shardpb.Resolution
 	rivals  []*shardpb.Handover
 }
 
@@ -120,16 +134,19 @@ func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term
 	item := c.file(c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if item != nil {
-		c.noteIfRetried(f, item)
+		c.noteIfDecided(f, item)
 	}
 }
 
-func (c *change) noteIfRetried(f *filing, item *shardpb.Item) {
+// noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
+func (c *change) noteIfDecided(f *filing, item *shardpb.Item) {
 	if c.tenants.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
 	if v := judgeRetry(item, c); v.made {
-		f.retried = append(f.retried, &shardpb.Resolution{Item: nameOf(item), State: superseded, RemadeBy: v.madeBy})
+		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: superseded, RemadeBy: v.madeBy})
+	} else if original := c.discardedOriginal(item); original != nil {
+		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})
 	}
 }
 
@@ -146,21 +163,21 @@ func (c *change) matchEarlierTerms() {
 	c.scan(start, end, func(_, value []byte) bool {
 		var item shardpb.Item
 		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < a.Term {
-			c.noteIfRetried(&f, &item)
+			c.noteIfDecided(&f, &item)
 		}
 		return c.err == nil
 	})
 	c.actOn(&f)
 }
 
-// actOn closes the items whose clients have already retried them here, and raises each tenant past
+// actOn closes the items that were already decided here, and raises each tenant past
 // any epoch that a stranded rival gave it, so that no epoch that a client has seen is still to come.
 func (c *change) actOn(f *filing) {
 	if !c.account.Writable() {
 		return
 	}
-	if len(f.retried) > 0 {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.retried})
+	if len(f.decided) > 0 {
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
 	}
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}

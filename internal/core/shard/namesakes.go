@@ -6,7 +6,8 @@ import (
 )
 
 // Namesakes are the ledger's items that would be replayed under one idempotency key: a write, and any
-// retries and replays of it that were stranded in their turn. Making one of them again closes all.
+// retries and replays of it that were stranded in their turn. They are one write and share one fate:
+// making one of them again closes all, and so does discarding one.
 //
 // Every item that is filed asks for them, and so does every write for as long as any item is open,
 // which may be weeks. Nearly always there are none, and a sieve says so without the store. They never
@@ -41,15 +42,56 @@ func siftNamesakes(s *sieve, key []byte) {
 	}
 }
 
-// supersedeNamesakes makes a write close the open items that it repeats.
-func (c *change) supersedeNamesakes(e *shardpb.Entry) {
-	if c.state.StrandedOpen == 0 || e.IdempotencyKey == "" {
-		return
+// openRepeats returns the names of the open items that a write under that key, or a creation, repeats.
+func (c *change) openRepeats(e *shardpb.Entry, key string) (names [][]byte) {
+	var candidates [][]byte
+	same := func(item *shardpb.Item) bool { return item.Write.Fingerprint == e.Fingerprint }
+	if e.Kind == shardpb.Kind_KIND_CREATION {
+		created := e.Handovers[0]
+		candidates, same = c.watchOf(created.Tenant).Creations, func(item *shardpb.Item) bool { return homeOf(item) == created.Home }
+	} else {
+		candidates = c.findNamesakes(hashKey(e.Tenant, key))
 	}
-	for _, name := range c.findNamesakes(hashKey(e.Tenant, e.IdempotencyKey)) {
+	for _, name := range candidates {
 		var item shardpb.Item
-		if !resolves(e.Resolutions, name) && c.load(c.item(name), &item) && item.State == open && item.Write.Fingerprint == e.Fingerprint {
-			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq})
+		if !resolves(e.Resolutions, name) && c.load(c.item(name), &item) && item.State == open && same(&item) {
+			names = append(names, name)
 		}
 	}
+	return names
+}
+
+// supersedeRepeats makes a write or a creation close the open items that it repeats.
+func (c *change) supersedeRepeats(e *shardpb.Entry) {
+	if c.state.StrandedOpen == 0 || e.Kind == shardpb.Kind_KIND_WRITE && e.IdempotencyKey == "" {
+		return
+	}
+	for _, name := range c.openRepeats(e, e.IdempotencyKey) {
+		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq})
+	}
+}
+
+// discard closes an open item, and with it every other that would make the same write.
+func (c *change) discard(item *shardpb.Item, actor string) {
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
+	for _, name := range c.openRepeats(item.Write, replayKey(item)) {
+		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
+	}
+	c.append(e)
+}
+
+// discardedOriginal returns the discarded item that a stranded replay descends from, or nil.
+//
+// West replays an item and dies. East takes over, finds the item still open, and an operator discards it. The
+// replay reaches the ledger only when West returns, and must not outlive the later decision. A client's retry
+// that arrives as late stays open: it is the client's own word, and no operator has seen it.
+func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
+	for len(item.ReplayOf) > 0 {
+		original := &shardpb.Item{}
+		if s.load(s.item(item.ReplayOf), original); original.State == discarded {
+			return original
+		}
+		item = original
+	}
+	return nil
 }

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"strings"
-
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -22,14 +20,13 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 	}
 	switch {
 	case item.State == open && r.Request.Discard:
-		c.close(&shardpb.Resolution{Item: name, State: discarded, Actor: r.Actor})
+		c.discard(item, r.Actor)
 	case item.State == open:
 		if e := c.replay(name, item, r); e != nil {
 			return refused(e)
 		}
 	case item.State != superseded && r.Request.Discard != (item.State == discarded):
-		state := strings.ToLower(strings.TrimPrefix(item.State.String(), "STRANDED_STATE_"))
-		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "that write was already %s; to change its records, write them", state))
+		return refused(errAlready(item.State))
 	}
 	if !c.awaited {
 		return Result{}
@@ -41,6 +38,10 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 		c.describeOps(described, item)
 	}
 	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}}
+}
+
+func errAlready(state pb.StrandedState) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "that write was already %s; to change its records, write them", state.Name())
 }
 
 // NoSuchItem refuses an id that the ledger does not have.
@@ -64,6 +65,8 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	case v.made:
 		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
 		return nil
+	case c.discardedOriginal(item) != nil:
+		return errAlready(discarded)
 	case !isCreation(item) && !c.tenants.current(w.Tenant).exists():
 		return c.errTenantUndone(item)
 	case v.conflict != noConflict && !r.Request.Force:

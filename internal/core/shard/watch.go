@@ -154,6 +154,18 @@ func (s *source) remakes(tenant string, seq uint64, matches func(p itemPlace, br
 	return found
 }
 
+// remadeBy returns the items that a tenant's write was the replay or the retry of.
+func (s *source) remadeBy(tenant string, seq uint64) (items []*shardpb.Item) {
+	start := s.remake(tenant, seq, nil)
+	s.scan(start, s.remake(tenant, seq+1, nil), func(key, _ []byte) bool {
+		if item := (&shardpb.Item{}); s.load(s.item(key[len(start):]), item) {
+			items = append(items, item)
+		}
+		return true
+	})
+	return items
+}
+
 func findFork(w *shardpb.Watch, item *shardpb.Item) *shardpb.Fork {
 	branch := branchOf(item)
 	if i := slices.IndexFunc(w.Forks, func(f *shardpb.Fork) bool { return bytes.Equal(f.Branch, branch) }); i >= 0 {

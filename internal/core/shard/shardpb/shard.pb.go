@@ -1748,8 +1748,10 @@ type Item struct {
 	State          homeportv1.StrandedState `protobuf:"varint,5,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
 	ResolvedBy     string                   `protobuf:"bytes,6,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
 	ResolvedUnixMs int64                    `protobuf:"varint,7,opt,name=resolved_unix_ms,json=resolvedUnixMs,proto3" json:"resolved_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
+	ReplayOf      []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -1829,6 +1831,13 @@ func (x *Item) GetResolvedUnixMs() int64 {
 		return x.ResolvedUnixMs
 	}
 	return 0
+}
+
+func (x *Item) GetReplayOf() []byte {
+	if x != nil {
+		return x.ReplayOf
+	}
+	return nil
 }
 
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
@@ -2869,7 +2878,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
-	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\"\x96\x02\n" +
+	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\"\xb3\x02\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -2879,7 +2888,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x1f\n" +
 	"\vresolved_by\x18\x06 \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
-	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\"\x9c\x01\n" +
+	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
+	"\treplay_of\x18\b \x01(\fR\breplayOf\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
