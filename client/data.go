@@ -90,6 +90,13 @@ func (c *Client) Tenant(ctx context.Context, name string) (*pb.Tenant, error) {
 	return response.GetTenant(), err
 }
 
+// SetQuota limits the bytes of keys and documents that a tenant may hold. Nil lifts its own quota, and leaves
+// it the cluster's default. It needs an admin's token.
+func (c *Client) SetQuota(ctx context.Context, name string, maxBytes *uint64) (*pb.Tenant, error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_SetQuota{SetQuota: &pb.SetQuotaRequest{Tenant: name, MaxBytes: maxBytes}}})
+	return response.GetTenant(), err
+}
+
 // Tenants yields the tenants that a region owns, or all of them if owner is zero.
 func (c *Client) Tenants(ctx context.Context, owner pb.Region) iter.Seq2[*pb.Tenant, error] {
 	return pages(func(cursor string) ([]*pb.Tenant, string, error) {

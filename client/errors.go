@@ -26,6 +26,7 @@ var (
 	ErrFenced              error = pb.Errorf(pb.Code_CODE_FENCED, "the region may not write")
 	ErrNotCaughtUp         error = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the token's write has not arrived")
 	ErrUnavailable         error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node could answer")
+	ErrQuotaExceeded       error = pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the write would take its tenant past its quota")
 	ErrDiskFull            error = pb.Errorf(pb.Code_CODE_DISK_FULL, "a disk is nearly full")
 )
 

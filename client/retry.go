@@ -24,7 +24,7 @@ type traits struct {
 func traitsOf(r *pb.Request) traits {
 	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
 	switch r.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant:
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
 		*pb.Request_ListTakeovers, *pb.Request_Status:

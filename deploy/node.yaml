@@ -28,3 +28,4 @@ log-format: json
 # manual-failover: false
 # lease: 5s # this one may differ between nodes, and be changed by a rolling restart
 # replace-after: 5m
+# default-quota: 1GiB # the most that a tenant without a quota of its own may hold; by default there is no limit

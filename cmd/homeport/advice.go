@@ -12,6 +12,7 @@ var advice = map[pb.Code]string{
 	pb.Code_CODE_TENANT_NOT_FOUND:  "`homeport tenant list` shows the tenants, and `homeport tenant create` makes one.",
 	pb.Code_CODE_STRANDED:          "`homeport stranded list` shows it once its region is back.",
 	pb.Code_CODE_LOST:              "`homeport losses --all` shows when writes were lost.",
+	pb.Code_CODE_QUOTA_EXCEEDED:    "`homeport tenant show` has its size, and `homeport tenant quota` changes its limit.",
 	pb.Code_CODE_DISK_FULL:         "`homeport node list` shows the disks; see docs/runbooks/disk-filling.md.",
 	pb.Code_CODE_OWNER_UNREACHABLE: seeStatus,
 	pb.Code_CODE_FENCED:            seeStatus,

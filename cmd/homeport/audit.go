@@ -14,7 +14,7 @@ func auditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Show who did what, in both regions, oldest first",
-		Long: `Each region records moves, failovers, failbacks, vouching, and changes to nodes and credentials. Who
+		Long: `Each region records moves, failovers, failbacks, vouching, and changes to nodes, credentials and quotas. Who
 replayed or discarded a stranded write is on that write: see "homeport stranded show".`,
 		Example: "  homeport audit\n  homeport audit --limit 1000 --json",
 		Args:    cobra.NoArgs,

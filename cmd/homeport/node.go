@@ -51,6 +51,7 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
 	flags.Var(&c.LogBudget, "log-budget",
 		"the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")
+	flags.Var(&c.DefaultQuota, "default-quota", "the most that a tenant without a quota of its own may hold, such as 1GiB; the same on every node. By default there is no limit")
 	command.AddCommand(memberCommands()...)
 	return command
 }

@@ -25,6 +25,9 @@ is a stretch of a log that went with its disks; only the clients can say what it
 			if !t.Complete {
 				s.say("What term %d stranded is not yet known in full, since %s has not finished rejoining.", t.Term, t.From.Name())
 			}
+			if t.UndoneQuotas > 0 {
+				s.say("Term %d undid %d changes of quota. `homeport audit --region %s` lists them; make them again.", t.Term, t.UndoneQuotas, t.From.Name())
+			}
 			for _, w := range t.LossWindows {
 				s.say("Loss window in term %d: %s", t.Term, describeWindow(w))
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
@@ -14,10 +15,10 @@ import (
 func tenantCommand() *cobra.Command {
 	return parent(&cobra.Command{
 		Use:   "tenant",
-		Short: "Create, list and look at tenants",
+		Short: "Create, list and look at tenants, and set their quotas",
 		Long: `A tenant's home is where it belongs, and its owner the region that takes its writes now. Its epoch
 rises with each change of owner, and its seq counts its writes.`,
-	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand())
+	}, tenantCreateCommand(), tenantListCommand(), tenantShowCommand(), tenantQuotaCommand())
 }
 
 func tenantCreateCommand() *cobra.Command {
@@ -54,13 +55,13 @@ func tenantListCommand() *cobra.Command {
 	owner := regionFlag(command, "owner", "only those that this region owns")
 	away := command.Flags().Bool("away", false, "only those whose owner is not their home")
 	return remote(command, func(s *session, _ []string) error {
-		table := s.table("TENANT", "HOME", "OWNER", "EPOCH", "SEQ")
+		table := s.table("TENANT", "HOME", "OWNER", "EPOCH", "SEQ", "RECORDS", "SIZE", "QUOTA")
 		for t, err := range s.client.Tenants(s.ctx, *owner) {
 			if err != nil {
 				return table.end("", err)
 			}
 			if !*away || t.Home != t.Owner {
-				table.row(t, t.Name, t.Home, t.Owner, t.Epoch, t.Seq)
+				table.row(t, t.Name, t.Home, t.Owner, t.Epoch, t.Seq, t.Records, humanize.IBytes(t.Bytes), quota(t))
 			}
 		}
 		return table.end("There are no such tenants.", nil)
@@ -77,11 +78,11 @@ func tenantShowCommand() *cobra.Command {
 	}
 	return remote(command, func(s *session, args []string) error {
 		answers := askEach(s, func(c *client.Client, ctx context.Context) (*pb.Tenant, error) { return c.Tenant(ctx, args[0]) })
-		table := s.table("SEEN FROM", "HOME", "OWNER", "EPOCH", "SEQ")
+		table := s.table("SEEN FROM", "HOME", "OWNER", "EPOCH", "SEQ", "RECORDS", "SIZE", "QUOTA", "SHARD")
 		var latest *pb.Tenant
 		for _, a := range answers {
 			if t := a.value; t != nil {
-				table.row(ofRegion(a.region, t), a.region, t.Home, t.Owner, t.Epoch, t.Seq)
+				table.row(ofRegion(a.region, t), a.region, t.Home, t.Owner, t.Epoch, t.Seq, t.Records, humanize.IBytes(t.Bytes), quota(t), t.Shard)
 				if t.Epoch > latest.GetEpoch() {
 					latest = t
 				}
@@ -103,4 +104,38 @@ func tenantShowCommand() *cobra.Command {
 		}
 		return table.end("", nil)
 	})
+}
+
+func tenantQuotaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "quota NAME SIZE|none",
+		Short: "Limit what a tenant may hold",
+		Long: `A write that would take the tenant's keys and documents past its quota is refused. Nothing is removed if
+it holds more already, and deletes are never refused. "none" leaves it the nodes' default-quota, if they have one.`,
+		Example:           "  homeport tenant quota acme 500MiB\n  homeport tenant quota acme none",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeTenant,
+	}
+	return remote(command, func(s *session, args []string) error {
+		var maxBytes *uint64
+		if args[1] != "none" {
+			size, err := humanize.ParseBytes(args[1])
+			if err != nil {
+				return fmt.Errorf(`%q is neither a size, such as 500MiB, nor "none"`, args[1])
+			}
+			maxBytes = &size
+		}
+		t, err := s.client.SetQuota(s.ctx, args[0], maxBytes)
+		if err == nil {
+			s.result(t, "%s holds %s, and its quota is %s.", t.Name, humanize.IBytes(t.Bytes), quota(t))
+		}
+		return err
+	})
+}
+
+func quota(t *pb.Tenant) string {
+	if t.MaxBytes == nil {
+		return "none"
+	}
+	return humanize.IBytes(*t.MaxBytes)
 }

@@ -51,6 +51,7 @@ type Config struct {
 
 	LogRetention       time.Duration
 	LogBudgetBytes     uint64
+	DefaultMaxBytes    uint64
 	UndoStepEntries    uint32
 	SnapshotPieceBytes int
 
@@ -86,6 +87,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
+		DefaultMaxBytes: c.DefaultMaxBytes,
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,

@@ -14,7 +14,8 @@ import (
 // finalState is one region, as the final observations show it.
 type finalState struct {
 	tenants   []*pb.Tenant
-	records   []*pb.Record // with the tenant's name before each key
+	records   []*pb.Record          // with the tenant's name before each key
+	sizes     map[string]tenantSize // by tenant, counted from those records
 	ledger    []*pb.StrandedWrite
 	takeovers []*pb.Takeover
 	losses    []*pb.Loss
@@ -22,6 +23,8 @@ type finalState struct {
 	logs      map[logName][]*pb.LogEntry
 	digest    *pb.DigestResponse
 }
+
+type tenantSize struct{ records, bytes uint64 }
 
 type logName struct {
 	origin pb.Region
@@ -35,7 +38,7 @@ func logOf(r *pb.ReadLogRequest) logName { return logName{r.Origin, r.Shard} }
 // gatherFinalStates reports whether both regions were observed to the end.
 func (c *checker) gatherFinalStates() bool {
 	for i, region := range regions {
-		c.final[i] = &finalState{logs: map[logName][]*pb.LogEntry{}}
+		c.final[i] = &finalState{sizes: map[string]tenantSize{}, logs: map[logName][]*pb.LogEntry{}}
 		for _, call := range c.calls {
 			if call.Final && call.Region == region {
 				c.final[i].add(call)
@@ -56,6 +59,8 @@ func (s *finalState) add(call *Call) {
 	case *pb.Response_List:
 		for _, r := range body.List.Items {
 			s.records = append(s.records, &pb.Record{Key: call.Tenant() + "/" + r.Key, Value: r.Value, Etag: r.Etag})
+			size := s.sizes[call.Tenant()]
+			s.sizes[call.Tenant()] = tenantSize{size.records + 1, size.bytes + uint64(len(r.Key)+len(r.Value))}
 		}
 	case *pb.Response_ListStranded:
 		s.ledger = append(s.ledger, body.ListStranded.Items...)
@@ -86,6 +91,12 @@ func (c *checker) checkConvergence() {
 		if s.digest.Tenants != uint64(len(s.tenants)) || s.digest.Records != uint64(len(s.records)) {
 			c.violate(ruleConverged, fmt.Sprintf("%s lists %d tenants and %d records, and its digest counts others",
 				regions[i].Name(), len(s.tenants), len(s.records)), s.digest)
+		}
+		for _, t := range s.tenants {
+			if size := s.sizes[t.Name]; size != (tenantSize{t.Records, t.Bytes}) {
+				c.violate(ruleConverged, fmt.Sprintf("%s lists %d records of %d bytes for a tenant, and gives it another size",
+					regions[i].Name(), size.records, size.bytes), t)
+			}
 		}
 	}
 	for _, name := range c.logNames() {

@@ -250,7 +250,11 @@ func (e *ending) answer(request *pb.Request) *pb.Response {
 	response := &pb.Response{}
 	switch body := request.Body.(type) {
 	case *pb.Request_ListTenants:
-		response.Body = &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Items: []*pb.Tenant{e.tenant}}}
+		tenant := e.tenant.CloneVT()
+		for _, r := range e.records {
+			tenant.Records, tenant.Bytes = tenant.Records+1, tenant.Bytes+uint64(len(r.Key)+len(r.Value))
+		}
+		response.Body = &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Items: []*pb.Tenant{tenant}}}
 	case *pb.Request_List:
 		page := &pb.ListResponse{Epoch: e.tenant.Epoch, Seq: e.tenant.Seq}
 		for _, key := range slices.Sorted(maps.Keys(e.records)) {

@@ -59,6 +59,7 @@ type Config struct {
 	ReplaceAfter   time.Duration
 	LogRetention   time.Duration
 	LogBudget      memory.Bytes
+	DefaultQuota   memory.Bytes
 }
 
 // problems gathers all that is wrong, so that one attempt to start reports all of it.

@@ -118,7 +118,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
-		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget),
+		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
 		Traffic: n.traffic.read, Busy: usage.PerCore(), LoopBusy: p.LoopBusy,
 	})
 }

@@ -271,6 +271,7 @@ func (m *Takeover) CloneVT() *Takeover {
 	r.StrandedWrites = m.StrandedWrites
 	r.UndoneMoves = m.UndoneMoves
 	r.UndoneCreations = m.UndoneCreations
+	r.UndoneQuotas = m.UndoneQuotas
 	r.UnixMs = m.UnixMs
 	r.Complete = m.Complete
 	if rhs := m.LossWindows; rhs != nil {
@@ -1757,6 +1758,13 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoneQuotas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoneQuotas))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Complete {
 		i--
@@ -4309,6 +4317,9 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if m.Complete {
 		n += 3
+	}
+	if m.UndoneQuotas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoneQuotas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7027,6 +7038,25 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneQuotas", wireType)
+			}
+			m.UndoneQuotas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoneQuotas |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14179,6 +14209,25 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneQuotas", wireType)
+			}
+			m.UndoneQuotas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoneQuotas |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,6 +94,7 @@ const (
 	Code_CODE_NOT_CAUGHT_UP        Code = 17
 	Code_CODE_UNAVAILABLE          Code = 18
 	Code_CODE_DISK_FULL            Code = 19
+	Code_CODE_QUOTA_EXCEEDED       Code = 20
 )
 
 // Enum value maps for Code.
@@ -119,6 +120,7 @@ var (
 		17: "CODE_NOT_CAUGHT_UP",
 		18: "CODE_UNAVAILABLE",
 		19: "CODE_DISK_FULL",
+		20: "CODE_QUOTA_EXCEEDED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":          0,
@@ -141,6 +143,7 @@ var (
 		"CODE_NOT_CAUGHT_UP":        17,
 		"CODE_UNAVAILABLE":          18,
 		"CODE_DISK_FULL":            19,
+		"CODE_QUOTA_EXCEEDED":       20,
 	}
 )
 
@@ -297,7 +300,13 @@ type Tenant struct {
 	Epoch uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq   uint64                 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The latest changes of ownership, oldest first. Only GetTenant fills it.
-	History       []*EpochChange `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	History []*EpochChange `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	// What it holds after write seq. A record's bytes are those of its key and its document, before compression.
+	Records uint64 `protobuf:"varint,7,opt,name=records,proto3" json:"records,omitempty"`
+	Bytes   uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The quota in force: its own, or else the answering node's default. Unset if there is neither.
+	MaxBytes      *uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	Shard         uint32  `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +383,88 @@ func (x *Tenant) GetHistory() []*EpochChange {
 	return nil
 }
 
+func (x *Tenant) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Tenant) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Tenant) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Tenant) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// SetQuotaRequest is answered with the Tenant.
+type SetQuotaRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Unset lifts the tenant's own quota.
+	MaxBytes      *uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaRequest) Reset() {
+	*x = SetQuotaRequest{}
+	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaRequest) ProtoMessage() {}
+
+func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetQuotaRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SetQuotaRequest) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
 type EpochChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -389,7 +480,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +492,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[2]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +505,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{2}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EpochChange) GetEpoch() uint64 {
@@ -465,7 +556,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +568,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[3]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +581,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{3}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTenantRequest) GetTenant() string {
@@ -524,7 +615,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +627,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[4]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +640,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{4}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTenantResponse) GetTenant() *Tenant {
@@ -578,7 +669,7 @@ type GetTenantRequest struct {
 
 func (x *GetTenantRequest) Reset() {
 	*x = GetTenantRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +681,7 @@ func (x *GetTenantRequest) String() string {
 func (*GetTenantRequest) ProtoMessage() {}
 
 func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[5]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +694,7 @@ func (x *GetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTenantRequest.ProtoReflect.Descriptor instead.
 func (*GetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{5}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTenantRequest) GetTenant() string {
@@ -643,7 +734,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +746,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[6]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +759,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{6}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Op) GetKey() string {
@@ -715,7 +806,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +818,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[7]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +831,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{7}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetTenant() string {
@@ -791,7 +882,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +894,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[8]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +907,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{8}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResponse) GetToken() string {
@@ -861,7 +952,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +964,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[9]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +977,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{9}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -932,7 +1023,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1035,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[10]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1048,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{10}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -1010,7 +1101,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1113,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[11]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1126,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{11}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetTenant() string {
@@ -1091,7 +1182,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1194,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[12]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1207,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{12}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetKey() string {
@@ -1154,7 +1245,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1257,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[13]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1270,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{13}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetItems() []*Record {
@@ -1236,7 +1327,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1339,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[14]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1352,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{14}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLogRequest) GetOrigin() Region {
@@ -1319,7 +1410,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1422,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[15]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1435,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{15}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadLogResponse) GetItems() []*LogEntry {
@@ -1371,16 +1462,16 @@ func (x *ReadLogResponse) GetMark() string {
 type LogEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart" or "salvage".
+	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart", "salvage" or "quota".
 	Kind     string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Stranded bool   `protobuf:"varint,3,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	UnixMs   int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Of a write.
+	// Of a write. A change of quota has only the tenant.
 	Tenant string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Epoch  uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq    uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	Ops    []*Op  `protobuf:"bytes,8,rep,name=ops,proto3" json:"ops,omitempty"`
-	// Of a creation, move, takeover or raise: the tenants as it left them, without their seq.
+	// Of a creation, move, takeover or raise: the tenants as it left them, without their seq, size or quota.
 	Tenants []*Tenant `protobuf:"bytes,9,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Of a takeover or rejoin.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
@@ -1392,7 +1483,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1495,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[16]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1508,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{16}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogEntry) GetOffset() uint64 {
@@ -1505,7 +1596,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1608,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[17]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1621,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{17}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
 }
 
 // RoutesResponse says where this region keeps each shard. ShardOf maps a tenant to its shard.
@@ -1550,7 +1641,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1653,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1666,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoutesResponse) GetRegion() Region {
@@ -1625,7 +1716,7 @@ type RouteNode struct {
 
 func (x *RouteNode) Reset() {
 	*x = RouteNode{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1728,7 @@ func (x *RouteNode) String() string {
 func (*RouteNode) ProtoMessage() {}
 
 func (x *RouteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1741,7 @@ func (x *RouteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteNode.ProtoReflect.Descriptor instead.
 func (*RouteNode) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RouteNode) GetName() string {
@@ -1691,7 +1782,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1794,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_data_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1807,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Route) GetCopies() []uint32 {
@@ -1740,14 +1831,26 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
-	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xcc\x01\n" +
+	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xc2\x02\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
 	"\x05owner\x18\x03 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x122\n" +
-	"\ahistory\x18\x06 \x03(\v2\x18.homeport.v1.EpochChangeR\ahistory\"\x9a\x01\n" +
+	"\ahistory\x18\x06 \x03(\v2\x18.homeport.v1.EpochChangeR\ahistory\x12\x18\n" +
+	"\arecords\x18\a \x01(\x04R\arecords\x12\x14\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12 \n" +
+	"\tmax_bytes\x18\t \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12\x14\n" +
+	"\x05shard\x18\n" +
+	" \x01(\rR\x05shardB\f\n" +
+	"\n" +
+	"_max_bytes\"Y\n" +
+	"\x0fSetQuotaRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
+	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_bytes\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
@@ -1855,7 +1958,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x06Region\x12\x16\n" +
 	"\x12REGION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREGION_EAST\x10\x01\x12\x0f\n" +
-	"\vREGION_WEST\x10\x02*\xbd\x03\n" +
+	"\vREGION_WEST\x10\x02*\xd6\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -1877,7 +1980,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\vCODE_FENCED\x10\x10\x12\x16\n" +
 	"\x12CODE_NOT_CAUGHT_UP\x10\x11\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x12\x12\x12\n" +
-	"\x0eCODE_DISK_FULL\x10\x13B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
+	"\x0eCODE_DISK_FULL\x10\x13\x12\x17\n" +
+	"\x13CODE_QUOTA_EXCEEDED\x10\x14B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
 	file_proto_homeportv1_data_proto_rawDescOnce sync.Once
@@ -1892,50 +1996,51 @@ func file_proto_homeportv1_data_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_homeportv1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_proto_homeportv1_data_proto_goTypes = []any{
 	(Region)(0),                  // 0: homeport.v1.Region
 	(Code)(0),                    // 1: homeport.v1.Code
 	(*Error)(nil),                // 2: homeport.v1.Error
 	(*Tenant)(nil),               // 3: homeport.v1.Tenant
-	(*EpochChange)(nil),          // 4: homeport.v1.EpochChange
-	(*CreateTenantRequest)(nil),  // 5: homeport.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil), // 6: homeport.v1.CreateTenantResponse
-	(*GetTenantRequest)(nil),     // 7: homeport.v1.GetTenantRequest
-	(*Op)(nil),                   // 8: homeport.v1.Op
-	(*CommitRequest)(nil),        // 9: homeport.v1.CommitRequest
-	(*CommitResponse)(nil),       // 10: homeport.v1.CommitResponse
-	(*GetRequest)(nil),           // 11: homeport.v1.GetRequest
-	(*GetResponse)(nil),          // 12: homeport.v1.GetResponse
-	(*ListRequest)(nil),          // 13: homeport.v1.ListRequest
-	(*Record)(nil),               // 14: homeport.v1.Record
-	(*ListResponse)(nil),         // 15: homeport.v1.ListResponse
-	(*ReadLogRequest)(nil),       // 16: homeport.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),      // 17: homeport.v1.ReadLogResponse
-	(*LogEntry)(nil),             // 18: homeport.v1.LogEntry
-	(*RoutesRequest)(nil),        // 19: homeport.v1.RoutesRequest
-	(*RoutesResponse)(nil),       // 20: homeport.v1.RoutesResponse
-	(*RouteNode)(nil),            // 21: homeport.v1.RouteNode
-	(*Route)(nil),                // 22: homeport.v1.Route
+	(*SetQuotaRequest)(nil),      // 4: homeport.v1.SetQuotaRequest
+	(*EpochChange)(nil),          // 5: homeport.v1.EpochChange
+	(*CreateTenantRequest)(nil),  // 6: homeport.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil), // 7: homeport.v1.CreateTenantResponse
+	(*GetTenantRequest)(nil),     // 8: homeport.v1.GetTenantRequest
+	(*Op)(nil),                   // 9: homeport.v1.Op
+	(*CommitRequest)(nil),        // 10: homeport.v1.CommitRequest
+	(*CommitResponse)(nil),       // 11: homeport.v1.CommitResponse
+	(*GetRequest)(nil),           // 12: homeport.v1.GetRequest
+	(*GetResponse)(nil),          // 13: homeport.v1.GetResponse
+	(*ListRequest)(nil),          // 14: homeport.v1.ListRequest
+	(*Record)(nil),               // 15: homeport.v1.Record
+	(*ListResponse)(nil),         // 16: homeport.v1.ListResponse
+	(*ReadLogRequest)(nil),       // 17: homeport.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),      // 18: homeport.v1.ReadLogResponse
+	(*LogEntry)(nil),             // 19: homeport.v1.LogEntry
+	(*RoutesRequest)(nil),        // 20: homeport.v1.RoutesRequest
+	(*RoutesResponse)(nil),       // 21: homeport.v1.RoutesResponse
+	(*RouteNode)(nil),            // 22: homeport.v1.RouteNode
+	(*Route)(nil),                // 23: homeport.v1.Route
 }
 var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	1,  // 0: homeport.v1.Error.code:type_name -> homeport.v1.Code
 	0,  // 1: homeport.v1.Error.owner:type_name -> homeport.v1.Region
 	0,  // 2: homeport.v1.Tenant.home:type_name -> homeport.v1.Region
 	0,  // 3: homeport.v1.Tenant.owner:type_name -> homeport.v1.Region
-	4,  // 4: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
+	5,  // 4: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
 	0,  // 5: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
 	0,  // 6: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
 	3,  // 7: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	8,  // 8: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	14, // 9: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	9,  // 8: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	15, // 9: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
 	0,  // 10: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	18, // 11: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	8,  // 12: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	19, // 11: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	9,  // 12: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
 	3,  // 13: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
 	0,  // 14: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	21, // 15: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	22, // 16: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	22, // 15: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	23, // 16: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1948,14 +2053,16 @@ func file_proto_homeportv1_data_proto_init() {
 	if File_proto_homeportv1_data_proto != nil {
 		return
 	}
-	file_proto_homeportv1_data_proto_msgTypes[14].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[1].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[2].OneofWrappers = []any{}
+	file_proto_homeportv1_data_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_data_proto_rawDesc), len(file_proto_homeportv1_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

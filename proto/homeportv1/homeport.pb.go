@@ -139,6 +139,7 @@ type Request struct {
 	//	*Request_CreateTenant
 	//	*Request_GetTenant
 	//	*Request_Resolve
+	//	*Request_SetQuota
 	//	*Request_Routes
 	//	*Request_ReadLog
 	//	*Request_ListTenants
@@ -280,6 +281,15 @@ func (x *Request) GetResolve() *ResolveRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Resolve); ok {
 			return x.Resolve
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetQuota() *SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetQuota); ok {
+			return x.SetQuota
 		}
 	}
 	return nil
@@ -512,6 +522,10 @@ type Request_Resolve struct {
 	Resolve *ResolveRequest `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"`
 }
 
+type Request_SetQuota struct {
+	SetQuota *SetQuotaRequest `protobuf:"bytes,8,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 type Request_Routes struct {
 	// Of the region's shards.
 	Routes *RoutesRequest `protobuf:"bytes,16,opt,name=routes,proto3,oneof"`
@@ -614,6 +628,8 @@ func (*Request_CreateTenant) isRequest_Body() {}
 func (*Request_GetTenant) isRequest_Body() {}
 
 func (*Request_Resolve) isRequest_Body() {}
+
+func (*Request_SetQuota) isRequest_Body() {}
 
 func (*Request_Routes) isRequest_Body() {}
 
@@ -1116,7 +1132,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"d\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
-	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\xe0\x0e\n" +
+	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\x9d\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1129,7 +1145,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\rcreate_tenant\x18\x05 \x01(\v2 .homeport.v1.CreateTenantRequestH\x00R\fcreateTenant\x12>\n" +
 	"\n" +
 	"get_tenant\x18\x06 \x01(\v2\x1d.homeport.v1.GetTenantRequestH\x00R\tgetTenant\x127\n" +
-	"\aresolve\x18\a \x01(\v2\x1b.homeport.v1.ResolveRequestH\x00R\aresolve\x124\n" +
+	"\aresolve\x18\a \x01(\v2\x1b.homeport.v1.ResolveRequestH\x00R\aresolve\x12;\n" +
+	"\tset_quota\x18\b \x01(\v2\x1c.homeport.v1.SetQuotaRequestH\x00R\bsetQuota\x124\n" +
 	"\x06routes\x18\x10 \x01(\v2\x1a.homeport.v1.RoutesRequestH\x00R\x06routes\x128\n" +
 	"\bread_log\x18\x11 \x01(\v2\x1b.homeport.v1.ReadLogRequestH\x00R\areadLog\x12D\n" +
 	"\flist_tenants\x18\x12 \x01(\v2\x1f.homeport.v1.ListTenantsRequestH\x00R\vlistTenants\x12G\n" +
@@ -1223,52 +1240,53 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*CreateTenantRequest)(nil),     // 7: homeport.v1.CreateTenantRequest
 	(*GetTenantRequest)(nil),        // 8: homeport.v1.GetTenantRequest
 	(*ResolveRequest)(nil),          // 9: homeport.v1.ResolveRequest
-	(*RoutesRequest)(nil),           // 10: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),          // 11: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),      // 12: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),     // 13: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),    // 14: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),           // 15: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),           // 16: homeport.v1.DigestRequest
-	(*ListLossesRequest)(nil),       // 17: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),      // 18: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),             // 19: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 20: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 21: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 22: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 23: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 24: homeport.v1.ListOperationsRequest
-	(*ListNodesRequest)(nil),        // 25: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 26: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 27: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 28: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 29: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 30: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 31: homeport.v1.WhoAmIRequest
-	(Region)(0),                     // 32: homeport.v1.Region
-	(*Error)(nil),                   // 33: homeport.v1.Error
-	(*CommitResponse)(nil),          // 34: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 35: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 36: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 37: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 38: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 39: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 40: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 41: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 42: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 43: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 44: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 45: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 46: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 47: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 48: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 49: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 50: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 51: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 52: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 53: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 54: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 55: homeport.v1.Credential
+	(*SetQuotaRequest)(nil),         // 10: homeport.v1.SetQuotaRequest
+	(*RoutesRequest)(nil),           // 11: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),          // 12: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),      // 13: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),     // 14: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),    // 15: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),           // 16: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),           // 17: homeport.v1.DigestRequest
+	(*ListLossesRequest)(nil),       // 18: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),      // 19: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),             // 20: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 21: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),         // 22: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 23: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 24: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 25: homeport.v1.ListOperationsRequest
+	(*ListNodesRequest)(nil),        // 26: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 27: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 28: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 29: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 30: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 31: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),           // 32: homeport.v1.WhoAmIRequest
+	(Region)(0),                     // 33: homeport.v1.Region
+	(*Error)(nil),                   // 34: homeport.v1.Error
+	(*CommitResponse)(nil),          // 35: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 36: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 37: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 38: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 39: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 40: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 41: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 42: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 43: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 44: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 45: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 46: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 47: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 48: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 49: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 50: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 51: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 52: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 53: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 54: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 55: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 56: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1279,73 +1297,74 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	7,  // 5: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
 	8,  // 6: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
 	9,  // 7: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
-	10, // 8: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	11, // 9: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	12, // 10: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	13, // 11: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	14, // 12: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	15, // 13: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	16, // 14: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	17, // 15: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	18, // 16: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	19, // 17: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	20, // 18: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	21, // 19: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	22, // 20: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	23, // 21: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	24, // 22: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	25, // 23: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	26, // 24: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	27, // 25: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	28, // 26: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	29, // 27: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	30, // 28: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	31, // 29: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	32, // 30: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	33, // 31: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	34, // 32: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	35, // 33: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	36, // 34: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	37, // 35: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	38, // 36: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	39, // 37: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	40, // 38: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	41, // 39: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	42, // 40: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	43, // 41: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	44, // 42: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	45, // 43: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	46, // 44: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	47, // 45: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	48, // 46: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	49, // 47: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	50, // 48: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	51, // 49: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	52, // 50: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	53, // 51: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	54, // 52: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	55, // 53: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	7,  // 54: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 55: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 56: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 57: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 58: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	11, // 59: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	10, // 60: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 61: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	37, // 62: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	38, // 63: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	34, // 64: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	35, // 65: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	36, // 66: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	41, // 67: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	40, // 68: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 69: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	62, // [62:70] is the sub-list for method output_type
-	54, // [54:62] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	10, // 8: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
+	11, // 9: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	12, // 10: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	13, // 11: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	14, // 12: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	15, // 13: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	16, // 14: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	17, // 15: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	18, // 16: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	19, // 17: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	20, // 18: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	21, // 19: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	22, // 20: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	23, // 21: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	24, // 22: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	25, // 23: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	26, // 24: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	27, // 25: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	28, // 26: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	29, // 27: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	30, // 28: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	31, // 29: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	32, // 30: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	33, // 31: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	34, // 32: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	35, // 33: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	36, // 34: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	37, // 35: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	38, // 36: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	39, // 37: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	40, // 38: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	41, // 39: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	42, // 40: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	43, // 41: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	44, // 42: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	45, // 43: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	46, // 44: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	47, // 45: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	48, // 46: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	49, // 47: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	50, // 48: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	51, // 49: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	52, // 50: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	53, // 51: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	54, // 52: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	55, // 53: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	56, // 54: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	7,  // 55: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	8,  // 56: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	4,  // 57: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	5,  // 58: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	6,  // 59: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	12, // 60: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	11, // 61: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 62: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	38, // 63: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	39, // 64: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	35, // 65: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	36, // 66: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	37, // 67: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	42, // 68: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	41, // 69: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 70: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	63, // [63:71] is the sub-list for method output_type
+	55, // [55:63] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1362,6 +1381,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_CreateTenant)(nil),
 		(*Request_GetTenant)(nil),
 		(*Request_Resolve)(nil),
+		(*Request_SetQuota)(nil),
 		(*Request_Routes)(nil),
 		(*Request_ReadLog)(nil),
 		(*Request_ListTenants)(nil),

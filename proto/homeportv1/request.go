@@ -21,6 +21,8 @@ func (r *Request) Tenant() string {
 		return body.CreateTenant.GetTenant()
 	case *Request_GetTenant:
 		return body.GetTenant.GetTenant()
+	case *Request_SetQuota:
+		return body.SetQuota.GetTenant()
 	case *Request_ListStranded:
 		return body.ListStranded.GetTenant()
 	}
@@ -30,7 +32,7 @@ func (r *Request) Tenant() string {
 // Writes reports whether a request may change anything, so that its refusal has an outcome.
 func (r *Request) Writes() bool {
 	switch body := r.Body.(type) {
-	case *Request_Commit, *Request_CreateTenant, *Request_Resolve, *Request_Move, *Request_Failback,
+	case *Request_Commit, *Request_CreateTenant, *Request_SetQuota, *Request_Resolve, *Request_Move, *Request_Failback,
 		*Request_Vouch, *Request_ClearLosses, *Request_ChangeNode, *Request_PutCredential, *Request_RevokeCredential:
 		return true
 	case *Request_Failover:

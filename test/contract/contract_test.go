@@ -23,6 +23,7 @@ func TestContract(t *testing.T) {
 	run("records", testRecords)
 	run("conditions", testConditions)
 	run("commits", testCommits)
+	run("quotas", testQuotas)
 	run("lists", testLists)
 	run("idempotency", testIdempotency)
 	run("tokens", testTokens)

@@ -36,6 +36,7 @@ func testRoles(t trial) {
 		{"POST /v1/moves", `{"to": "west", "tenants": ["roles"]}`, admins}, {"POST /v1/failovers", `{"from": "west", "confirm_down": true}`, admins},
 		{"POST /v1/failbacks", `{"to": "west"}`, admins}, {"POST /v1/vouch", `{"for": "disks", "accept_risk": true}`, admins},
 		{"PUT /v1/credentials/mine", `{"role": "admin"}`, admins}, {"DELETE /v1/credentials/tenant", "", admins}, {"GET /v1/credentials", "", admins},
+		{"PUT ~/quota", `{"max_bytes": null}`, admins},
 		{"POST /v1/nodes/east-1/drain", "", admins}, {"GET /v1/audit", "", admins}, {"GET /v1/digest", "", admins}, {"GET /debug/pprof/heap", "", admins},
 	} {
 		for _, header := range []string{"", "Bearer ", "Bearer guess", "Basic " + t.cluster.Token, t.cluster.Token} {

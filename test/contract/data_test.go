@@ -166,3 +166,20 @@ func testTokens(t trial) {
 		t.do("east-0", "GET ~/records/k", "", "Homeport-After", token).refused(400, "invalid")
 	}
 }
+
+func testQuotas(t trial) {
+	t.do("east-0", "PUT ~/quota", `{"max_bytes": 1}`).refused(404, "tenant_not_found")
+	t.create("east")
+	for _, body := range []string{"", "{}", `{"max_bytes": -1}`, `{"max_bytes": 1.5}`, `{"max_bytes": "1"}`, `{"maxbytes": 1}`} {
+		t.do("east-0", "PUT ~/quota", body).refused(400, "invalid")
+	}
+	t.do("west-0", "PUT ~/quota", `{"max_bytes": 2002}`).is(200).has("max_bytes", "2002", "records", "0", "bytes", "0")
+	t.do("east-1", "PUT ~/records/a", document(1000)).is(200)
+	saved := t.do("west-1", "PUT ~/records/b", document(1000)).is(200)
+	for _, node := range []string{"east-2", "west-2"} {
+		t.do(node, "PUT ~/records/c", "1").refused(507, "quota_exceeded").has("outcome", `"not_applied"`)
+		t.do(node, "GET ~?wait=20s", "", saved.after()...).is(200).has("records", "2", "bytes", "2002", "max_bytes", "2002", "seq", "2")
+	}
+	t.do("east-0", "PUT ~/quota", `{"max_bytes": null}`).is(200).has("max_bytes", "null")
+	t.do("east-0", "PUT ~/records/c", "1").is(200)
+}

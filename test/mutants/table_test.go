@@ -156,9 +156,9 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{
-		"forget how large a tenant's records are",
-		[]edit{{"shard/commit.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
-		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
+		"leave a tenant's size as it is when a write is undone",
+		[]edit{{"shard/commit.go", "t.size.subtract(size{e.RecordsAdded, e.BytesAdded})", "t.size.subtract(size{})"}},
+		catcher{"internal/core", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
 	},
 	{
 		"merge a stranded write",

@@ -87,23 +87,6 @@ func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error
 	return b.space.scan(written, start, end, visit)
 }
 
-// Unsaved is Get for a key whose value is in memory. For any other it reports false, and then Saved
-// returns that value until the next Seal, whatever is written meanwhile.
-func (b Batch) Unsaved(key []byte) (value []byte, unsaved bool) {
-	return b.space.getUnsaved(written, key)
-}
-
-// Saved returns the value of a key that Unsaved has not found since the last Seal.
-func (b Batch) Saved(key []byte) ([]byte, error) { return b.space.saved.Get(key, nil) }
-
-// Preload reads these keys from the disk, so that Saved will find them in the kernel's cache. It blocks.
-func (s *Space) Preload(keys [][]byte) {
-	var buffer []byte
-	for _, key := range keys {
-		buffer, _ = s.saved.Get(key, buffer) // Saved will meet the same error
-	}
-}
-
 // Set copies the key and the value.
 func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }
 

@@ -247,6 +247,7 @@ type Stranding struct {
 	Writes        uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	Moves         uint64 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`
 	Creations     uint64 `protobuf:"varint,8,opt,name=creations,proto3" json:"creations,omitempty"`
+	Quotas        uint64 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +334,13 @@ func (x *Stranding) GetMoves() uint64 {
 func (x *Stranding) GetCreations() uint64 {
 	if x != nil {
 		return x.Creations
+	}
+	return 0
+}
+
+func (x *Stranding) GetQuotas() uint64 {
+	if x != nil {
+		return x.Quotas
 	}
 	return 0
 }
@@ -515,7 +523,7 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\"\xd0\x01\n" +
+	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\"\xe8\x01\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -524,7 +532,8 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\ato_undo\x18\x05 \x01(\x04R\x06toUndo\x12\x16\n" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
-	"\tcreations\x18\b \x01(\x04R\tcreations\"\xe6\x03\n" +
+	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xe6\x03\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +

@@ -91,6 +91,7 @@ func (m *Stranding) CloneVT() *Stranding {
 	r.Writes = m.Writes
 	r.Moves = m.Moves
 	r.Creations = m.Creations
+	r.Quotas = m.Quotas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -289,6 +290,13 @@ func (m *Stranding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Quotas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Quotas))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Creations != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Creations))
@@ -546,6 +554,9 @@ func (m *Stranding) SizeVT() (n int) {
 	}
 	if m.Creations != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Creations))
+	}
+	if m.Quotas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Quotas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1082,6 +1093,25 @@ func (m *Stranding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Creations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quotas", wireType)
+			}
+			m.Quotas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Quotas |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1927,6 +1957,25 @@ func (m *Stranding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Creations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quotas", wireType)
+			}
+			m.Quotas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Quotas |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

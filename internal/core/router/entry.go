@@ -112,6 +112,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		} else {
 			reply(shard.NoSuchItem().Response())
 		}
+	case *pb.Request_SetQuota:
+		r.setQuota(actor, request, reply)
 	case *pb.Request_ReadLog:
 		r.askShard(body.ReadLog.Shard, request, reply)
 	case *pb.Request_Routes:
@@ -162,7 +164,7 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 // serveFar answers a write that the other region has forwarded.
 func (r *Router) serveFar(w mirror.FarWrite, answer func(*pb.Response)) {
 	tenant, ok := tenantOf(w.Request)
-	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil {
+	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil && w.Request.GetSetQuota() == nil {
 		answer(pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response())
 		return
 	}

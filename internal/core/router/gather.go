@@ -88,6 +88,7 @@ func (r *Router) listTakeovers(request *pb.Request, reply func(*pb.Response)) {
 				sum.Tenants += t.Tenants
 				sum.StrandedWrites += t.StrandedWrites
 				sum.UndoneMoves += t.UndoneMoves
+				sum.UndoneQuotas += t.UndoneQuotas
 				sum.UndoneCreations += t.UndoneCreations
 				sum.LossWindows = append(sum.LossWindows, t.LossWindows...)
 				sum.UnixMs = min(sum.UnixMs, t.UnixMs)

@@ -36,6 +36,9 @@ func (r *Router) order(j *job) {
 		ids := request.GetClearLosses().GetIds()
 		r.Directory.Audit(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")))
 		reply(done())
+	case *pb.Request_SetQuota:
+		r.Directory.Audit(j.Actor, "set_quota", describeQuota(request.GetSetQuota()))
+		reply(done())
 	case *pb.Request_Vouch:
 		if request.GetVouch().For == "disks" {
 			r.Directory.Audit(j.Actor, "vouch", "for the disks of "+r.region.Name())
@@ -77,6 +80,25 @@ func (r *Router) errCannotRecord() *pb.Error {
 }
 
 func done() *pb.Response { return &pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}} }
+
+// setQuota goes to the tenant's owner as a write does. This region's directory then records it in the audit trail.
+func (r *Router) setQuota(actor string, request *pb.Request, reply func(*pb.Response)) {
+	r.askGroup(r.shardOf(request.Tenant()), actor, request, func(response *pb.Response) {
+		if e := response.GetError(); e != nil && !e.OutcomeUnknown {
+			reply(response)
+			return
+		}
+		response = response.CloneVT() // The original lasts only until this function returns.
+		r.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(response) })
+	})
+}
+
+func describeQuota(q *pb.SetQuotaRequest) string {
+	if q == nil || q.MaxBytes == nil {
+		return q.GetTenant() + " has no quota of its own"
+	}
+	return fmt.Sprintf("%s may hold %d bytes", q.Tenant, *q.MaxBytes)
+}
 
 // vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
 // once the directory can record again, and in each node's log regardless.

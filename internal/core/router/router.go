@@ -33,6 +33,8 @@ type Parts struct {
 	Mirror    *mirror.Mirror
 	// PassedBytes is the memory for requests that other nodes pass on, and also for the answers that are being read for them.
 	PassedBytes int
+	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
+	DefaultMaxBytes uint64
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
 }
@@ -96,6 +98,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library)
+	s.DefaultMaxBytes = r.DefaultMaxBytes
 	r.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)
 	return s

@@ -167,16 +167,22 @@ func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	if j.packed != nil {
 		s.ProposeCommit(j.packed, done)
 	} else {
-		s.Propose(command(j, r.Lease.Standing().Deposed == r.region.Other()), done)
+		s.Propose(r.command(j), done)
 	}
 }
 
 // command returns that of any job but a commit.
-func command(j *job, otherDeposed bool) *shardpb.Command {
+func (r *Router) command(j *job) *shardpb.Command {
+	otherDeposed := r.Lease.Standing().Deposed == r.region.Other()
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
+	case *pb.Request_SetQuota:
+		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
+		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
+		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && r.Mirror.Linked(j.Group)}
+		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}
 	case *pb.Request_ClearLosses:

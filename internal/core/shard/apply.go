@@ -76,7 +76,6 @@ func (s *Shard) Applied() {
 	if c.switched {
 		s.rebuildSieves()
 	}
-	s.preloadUndos()
 	s.observer.Applied(s, c.appended)
 	for _, r := range c.results {
 		if done := s.pending[r.id]; done != nil {
@@ -110,7 +109,9 @@ func (c *change) command(data []byte) {
 func (c *change) execute(command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return c.commit(body.Commit, command.Fingerprint)
+		return c.commit(body.Commit, command.Fingerprint, command.DefaultMaxBytes)
+	case *shardpb.Command_SetQuota:
+		return c.setQuota(body.SetQuota)
 	case *shardpb.Command_Batch:
 		return c.receive(body.Batch)
 	case *shardpb.Command_Create:

@@ -3,15 +3,14 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// commit judges a client's write: first its key, then the owner, the epoch and the conditions.
+// commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
-func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
+func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -39,12 +38,16 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64) Result {
 		return refused(e)
 	}
 	for i, op := range r.Ops {
-		if e := c.unmet(op, before[i].stored); e != nil {
+		if e := c.unmet(op, before[i]); e != nil {
 			return refused(e)
 		}
 		op.IfMatch, op.IfAbsent = "", false
 	}
-	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before)
+	added := growth(r.Ops, before)
+	if e := t.quota.orDefault(defaultMaxBytes).refuse(t.size, added); e != nil {
+		return refused(e)
+	}
+	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
 	t = c.tenants.current(r.Tenant)
 	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
@@ -63,9 +66,10 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 }
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
-func (c *change) write(e *shardpb.Entry, overwritten []before) (offset uint64) {
+func (c *change) write(e *shardpb.Entry, overwritten [][]byte, added size) (offset uint64) {
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
+	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
 	undo := waitingUndo{floor: c.account.UndoFloor, lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	c.supersedeRepeats(e)
 	c.attachDictionaries(e)
@@ -79,13 +83,13 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
-			t.largest = max(t.largest, uint64(packing.Size(op.Value)))
 			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
 	}
 	c.keepTombstones(e)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
+	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.keepReceipt(e.Tenant, receiptKey(e), receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
 	}
@@ -110,6 +114,7 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 	c.dropTombstones(e)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
+	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.dropReceipt(e.Tenant, receiptKey(e))
 	}

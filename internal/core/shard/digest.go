@@ -57,7 +57,7 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 		}
 		if byTenant {
 			digest.ByTenant = append(digest.ByTenant, &pb.TenantDigest{
-				Tenant: t.row.describe(name), Records: t.count, RecordsDigest: t.records.String(), LedgerDigest: t.ledger.String(),
+				Tenant: r.shard.describeTenant(name, t.row), Records: t.count, RecordsDigest: t.records.String(), LedgerDigest: t.ledger.String(),
 			})
 		}
 	}
@@ -79,10 +79,7 @@ func (r *reading) scanTenants() map[string]*tenantDigest {
 				return r.shard.ahead.Load().interruptions == r.view.interruptions
 			})
 		}
-		visit(tableTenants, func(t *tenantDigest, _, value []byte) {
-			t.row = parseRow(value)
-			t.row.largest = 0 // regions with the same records may differ in it
-		})
+		visit(tableTenants, func(t *tenantDigest, _, value []byte) { t.row = parseRow(value) })
 		visit(tableRecords, func(t *tenantDigest, key, value []byte) {
 			t.count++
 			t.records.add(key, value)

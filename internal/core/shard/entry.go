@@ -81,6 +81,8 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
 		c.enactWrite(origin, offset, e)
+	case shardpb.Kind_KIND_QUOTA:
+		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs,
@@ -108,6 +110,8 @@ func (c *change) retract(e *shardpb.Entry) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
 		c.retractWrite(e)
+	case shardpb.Kind_KIND_QUOTA:
+		c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.forgetTakeover(e.Term)
 		c.unwatchTenants(e.Term)

@@ -40,7 +40,7 @@ func (c *change) create(r *shardpb.Create) Result {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
 	}
 	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{
-		CreateTenant: &pb.CreateTenantResponse{Tenant: t.describe(r.Tenant), Created: created},
+		CreateTenant: &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created},
 	}}}
 	if t.owner != c.here && t.lastOrigin == c.here {
 		answer.Offset = t.lastOffset // its owner cannot write it before it has heard of it

@@ -57,7 +57,7 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
-	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_SALVAGE {
+	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_QUOTA {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
 	}
 	for _, dictionary := range e.Dictionaries {

@@ -39,13 +39,14 @@ func (l *lone) weigh(request *pb.ResolveRequest) (read, written int) {
 
 func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
 	const records, recordBytes, little = 24, 32 << 10, 16 << 10
+	const replaced = records * recordBytes // which every write reads, for its undo and its tenant's size
 	for name, c := range map[string]struct {
 		discard, force bool
 		mostRead       int
 	}{
 		"a discard":       {discard: true, mostRead: little},
-		"a replay":        {mostRead: 2*records*recordBytes + little}, // its records as they were, and as they are
-		"a forced replay": {force: true, mostRead: little},
+		"a replay":        {mostRead: 2*records*recordBytes + replaced + little}, // The verdict compares its records as they were and as they are.
+		"a forced replay": {force: true, mostRead: replaced + little},
 	} {
 		t.Run(name, func(t *testing.T) {
 			east, west := twins(t)

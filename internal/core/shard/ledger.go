@@ -93,6 +93,8 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		}
 	case shardpb.Kind_KIND_MOVE:
 		in.Moves += countTenants(e.Handovers)
+	case shardpb.Kind_KIND_QUOTA:
+		in.Quotas++
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
 		item := c.addItem(in, p, e)

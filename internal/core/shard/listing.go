@@ -26,7 +26,7 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 		switch {
 		case name == unborn || q.Owner.Valid() && t.owner != q.Owner:
 		case p.take(0):
-			list.Items = append(list.Items, t.describe(name))
+			list.Items = append(list.Items, r.shard.describeTenant(name, t))
 		default:
 			list.Next = name
 		}
@@ -119,6 +119,7 @@ func (r *reading) listTakeovers() *pb.Response {
 		if i := slices.IndexFunc(r.view.takeovers, func(t *takeoverRecord) bool { return t.Term >= s.Term }); i >= 0 {
 			list.Items[i].StrandedWrites += s.Writes
 			list.Items[i].UndoneMoves += s.Moves
+			list.Items[i].UndoneQuotas += s.Quotas
 			list.Items[i].UndoneCreations += s.Creations
 		}
 	}

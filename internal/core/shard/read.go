@@ -260,7 +260,7 @@ func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 		return e.Response()
 	}
 	r.doubt() // so that whoever has just moved or written the tenant sees it
-	t := reached.describe(q.Tenant)
+	t := r.shard.describeTenant(q.Tenant, reached)
 	t.History = r.history(q.Tenant)
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}
 }

@@ -110,7 +110,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 			break
 		}
 		by, _ := log.StrandedBy(offset)
-		page.Items = append(page.Items, describeEntry(offset, e, by != 0))
+		page.Items = append(page.Items, r.describeEntry(offset, e, by != 0))
 	}
 	if len(page.Items) == 0 {
 		if q.After == nil && q.Mark == "" {
@@ -122,14 +122,14 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 }
 
-func describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
+func (r *reading) describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
 	described := &pb.LogEntry{
 		Offset: offset, Kind: kindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs,
 		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.Cut,
 	}
 	for _, h := range e.Handovers {
 		if h.Tenant != unborn {
-			described.Tenants = append(described.Tenants, &pb.Tenant{Name: h.Tenant, Home: h.Home, Owner: h.Owner, Epoch: h.Epoch})
+			described.Tenants = append(described.Tenants, &pb.Tenant{Name: h.Tenant, Shard: r.shard.ID, Home: h.Home, Owner: h.Owner, Epoch: h.Epoch})
 		}
 	}
 	return described

@@ -21,6 +21,8 @@ import (
 // Shard is one copy of a shard. Its methods run on the loop unless they say otherwise.
 type Shard struct {
 	ID uint32
+	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own. It never changes.
+	DefaultMaxBytes uint64
 
 	m        machine.Machine
 	group    *replica.Group

@@ -24,16 +24,15 @@ type row struct {
 	// Its last write, or its creation.
 	lastOrigin pb.Region
 	lastOffset uint64
-	// largest is the size of the largest document that was ever written to it here. An undo does not lower it,
-	// so the regions may differ in it. It only ever spares reads (before.go).
-	largest uint64
+	size       size
+	quota      quota
 }
 
 func (r *row) exists() bool { return r.epoch != 0 }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
-	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, r.largest} {
+	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota)} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return b
@@ -43,13 +42,18 @@ func parseRow(b []byte) *row {
 	r := &row{}
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &r.largest)
+		var records, bytes uint64
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &records, &bytes, (*uint64)(&r.quota))
+		r.size = size{int64(records), int64(bytes)}
 	}
 	return r
 }
 
-func (r *row) describe(name string) *pb.Tenant {
-	return &pb.Tenant{Name: name, Home: r.home, Owner: r.owner, Epoch: r.epoch, Seq: r.seq}
+func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
+	return &pb.Tenant{
+		Name: name, Home: r.home, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
+		Records: uint64(r.size.records), Bytes: uint64(r.size.bytes), MaxBytes: r.quota.orDefault(s.DefaultMaxBytes).maxBytes(),
+	}
 }
 
 // tenant brackets what the store holds between two rows, so that readers need no lock: ahead is

@@ -20,7 +20,7 @@ var codesByStatus = map[int][]string{
 	412: {"precondition_failed"},
 	429: {"overloaded"},
 	503: {"owner_unreachable", "fenced", "not_caught_up", "unavailable"},
-	507: {"disk_full"},
+	507: {"disk_full", "quota_exceeded"},
 }
 
 // answerOf translates an HTTP answer. An error means that the contract does not allow it.

@@ -28,6 +28,7 @@ var statuses = map[pb.Code]codes.Code{
 	pb.Code_CODE_FENCED:               codes.Unavailable,
 	pb.Code_CODE_NOT_CAUGHT_UP:        codes.Unavailable,
 	pb.Code_CODE_UNAVAILABLE:          codes.Unavailable,
+	pb.Code_CODE_QUOTA_EXCEEDED:       codes.ResourceExhausted,
 	pb.Code_CODE_DISK_FULL:            codes.ResourceExhausted,
 }
 

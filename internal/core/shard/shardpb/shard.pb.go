@@ -37,6 +37,7 @@ const (
 	Kind_KIND_RESTART    Kind = 7
 	// The ruler has filed what a shard handed over before its re-seed.
 	Kind_KIND_SALVAGE Kind = 8
+	Kind_KIND_QUOTA   Kind = 9
 )
 
 // Enum value maps for Kind.
@@ -51,6 +52,7 @@ var (
 		6: "KIND_REJOIN",
 		7: "KIND_RESTART",
 		8: "KIND_SALVAGE",
+		9: "KIND_QUOTA",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -62,6 +64,7 @@ var (
 		"KIND_REJOIN":     6,
 		"KIND_RESTART":    7,
 		"KIND_SALVAGE":    8,
+		"KIND_QUOTA":      9,
 	}
 )
 
@@ -118,7 +121,10 @@ type Command struct {
 	//	*Command_Losses
 	//	*Command_ClearLosses
 	//	*Command_Doubts
+	//	*Command_SetQuota
 	Body isCommand_Body `protobuf_oneof:"body"`
+	// Of a commit: the proposer's quota for tenants that have none of their own. Zero is no limit.
+	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
 	// Random. It becomes the shard's, if that has none yet.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a commit's operations, before they were packed.
@@ -333,6 +339,22 @@ func (x *Command) GetDoubts() uint64 {
 	return 0
 }
 
+func (x *Command) GetSetQuota() *SetQuota {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDefaultMaxBytes() uint64 {
+	if x != nil {
+		return x.DefaultMaxBytes
+	}
+	return 0
+}
+
 func (x *Command) GetTokenKey() []byte {
 	if x != nil {
 		return x.TokenKey
@@ -431,6 +453,10 @@ type Command_Doubts struct {
 	Doubts uint64 `protobuf:"varint,50,opt,name=doubts,proto3,oneof"`
 }
 
+type Command_SetQuota struct {
+	SetQuota *SetQuota `protobuf:"bytes,80,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -464,6 +490,8 @@ func (*Command_Losses) isCommand_Body() {}
 func (*Command_ClearLosses) isCommand_Body() {}
 
 func (*Command_Doubts) isCommand_Body() {}
+
+func (*Command_SetQuota) isCommand_Body() {}
 
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
@@ -586,6 +614,59 @@ func (x *Create) GetAfterEpoch() uint32 {
 	return 0
 }
 
+type SetQuota struct {
+	state   protoimpl.MessageState      `protogen:"open.v1"`
+	Request *homeportv1.SetQuotaRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The other region is within reach, so the answer is to wait until it has the change.
+	AwaitDelivery bool `protobuf:"varint,2,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuota) Reset() {
+	*x = SetQuota{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuota) ProtoMessage() {}
+
+func (x *SetQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
+func (*SetQuota) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetQuota) GetRequest() *homeportv1.SetQuotaRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *SetQuota) GetAwaitDelivery() bool {
+	if x != nil {
+		return x.AwaitDelivery
+	}
+	return false
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -599,7 +680,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +692,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +705,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetOrder() uint64 {
@@ -672,7 +753,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +765,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +778,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resolve) GetRequest() *homeportv1.ResolveRequest {
@@ -732,7 +813,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +825,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +838,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetOrigin() homeportv1.Region {
@@ -822,7 +903,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +915,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +928,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -917,7 +998,7 @@ type Meet struct {
 
 func (x *Meet) Reset() {
 	*x = Meet{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1010,7 @@ func (x *Meet) String() string {
 func (*Meet) ProtoMessage() {}
 
 func (x *Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1023,7 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meet.ProtoReflect.Descriptor instead.
 func (*Meet) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Meet) GetTwin() *ownership.Account {
@@ -969,7 +1050,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1062,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1075,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1016,7 +1097,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1109,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1122,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1077,7 +1158,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1170,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1183,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndoStep) GetBallast() []byte {
@@ -1140,7 +1221,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1233,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1246,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1235,7 +1316,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1328,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1341,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1335,14 +1416,20 @@ type Entry struct {
 	Cut    uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
 	Loss   *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Of a raise, a takeover or a creation: the count of doubts that its epochs allow for.
-	Doubts        uint64 `protobuf:"varint,50,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts uint64 `protobuf:"varint,50,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// Of a write: how it changed the size of its tenant.
+	RecordsAdded int64 `protobuf:"zigzag64,19,opt,name=records_added,json=recordsAdded,proto3" json:"records_added,omitempty"`
+	BytesAdded   int64 `protobuf:"zigzag64,20,opt,name=bytes_added,json=bytesAdded,proto3" json:"bytes_added,omitempty"`
+	// Of a change of the tenant's quota.
+	MaxBytes      *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	WasMaxBytes   *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1441,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1454,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1510,6 +1597,34 @@ func (x *Entry) GetDoubts() uint64 {
 	return 0
 }
 
+func (x *Entry) GetRecordsAdded() int64 {
+	if x != nil {
+		return x.RecordsAdded
+	}
+	return 0
+}
+
+func (x *Entry) GetBytesAdded() int64 {
+	if x != nil {
+		return x.BytesAdded
+	}
+	return 0
+}
+
+func (x *Entry) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Entry) GetWasMaxBytes() uint64 {
+	if x != nil && x.WasMaxBytes != nil {
+		return *x.WasMaxBytes
+	}
+	return 0
+}
+
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1525,7 +1640,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1652,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1665,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1590,7 +1705,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1717,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1730,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1681,7 +1796,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1808,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1821,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1756,7 +1871,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1883,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1896,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -1856,7 +1971,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1983,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1996,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -1926,7 +2041,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2053,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2066,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -1988,7 +2103,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2115,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2128,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2047,7 +2162,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2174,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2187,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2137,7 +2252,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2264,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2277,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -2374,7 +2489,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2501,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2514,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2452,7 +2567,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2579,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2592,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2535,7 +2650,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2662,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2675,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2602,7 +2717,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2729,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2742,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2653,7 +2768,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2780,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2793,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -2698,7 +2813,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2825,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2838,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -2744,7 +2859,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe1\a\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc6\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2767,7 +2882,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
 	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x18\n" +
-	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x12\x1b\n" +
+	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x127\n" +
+	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x12*\n" +
+	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
@@ -2780,7 +2897,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
 	"\rother_deposed\x18\x03 \x01(\bR\fotherDeposed\x12\x1f\n" +
 	"\vafter_epoch\x18\x04 \x01(\rR\n" +
-	"afterEpoch\"\x90\x01\n" +
+	"afterEpoch\"i\n" +
+	"\bSetQuota\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x90\x01\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
@@ -2836,7 +2956,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\x9b\x05\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xcc\x06\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -2858,7 +2978,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\x04R\x03cut\x12+\n" +
 	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x16\n" +
-	"\x06doubts\x182 \x01(\x04R\x06doubts\"u\n" +
+	"\x06doubts\x182 \x01(\x04R\x06doubts\x12#\n" +
+	"\rrecords_added\x18\x13 \x01(\x12R\frecordsAdded\x12\x1f\n" +
+	"\vbytes_added\x18\x14 \x01(\x12R\n" +
+	"bytesAdded\x12 \n" +
+	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
+	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_bytesB\x10\n" +
+	"\x0e_was_max_bytes\"u\n" +
 	"\x04Undo\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\fR\x06before\x124\n" +
 	"\vlast_origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
@@ -2970,7 +3098,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor*\xa5\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor*\xb5\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -2982,7 +3110,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fKIND_RESOLUTION\x10\x05\x12\x0f\n" +
 	"\vKIND_REJOIN\x10\x06\x12\x10\n" +
 	"\fKIND_RESTART\x10\a\x12\x10\n" +
-	"\fKIND_SALVAGE\x10\bB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"\fKIND_SALVAGE\x10\b\x12\x0e\n" +
+	"\n" +
+	"KIND_QUOTA\x10\tB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -2997,102 +3127,106 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
-	(Kind)(0),                         // 0: homeport.shard.Kind
-	(*Command)(nil),                   // 1: homeport.shard.Command
-	(*Delivery)(nil),                  // 2: homeport.shard.Delivery
-	(*Create)(nil),                    // 3: homeport.shard.Create
-	(*Move)(nil),                      // 4: homeport.shard.Move
-	(*Resolve)(nil),                   // 5: homeport.shard.Resolve
-	(*Batch)(nil),                     // 6: homeport.shard.Batch
-	(*Tick)(nil),                      // 7: homeport.shard.Tick
-	(*Meet)(nil),                      // 8: homeport.shard.Meet
-	(*Vouch)(nil),                     // 9: homeport.shard.Vouch
-	(*Takeover)(nil),                  // 10: homeport.shard.Takeover
-	(*UndoStep)(nil),                  // 11: homeport.shard.UndoStep
-	(*Salvage)(nil),                   // 12: homeport.shard.Salvage
-	(*Seed)(nil),                      // 13: homeport.shard.Seed
-	(*Entry)(nil),                     // 14: homeport.shard.Entry
-	(*Undo)(nil),                      // 15: homeport.shard.Undo
-	(*Handover)(nil),                  // 16: homeport.shard.Handover
-	(*Resolution)(nil),                // 17: homeport.shard.Resolution
-	(*Item)(nil),                      // 18: homeport.shard.Item
-	(*Watch)(nil),                     // 19: homeport.shard.Watch
-	(*WatchPeriod)(nil),               // 20: homeport.shard.WatchPeriod
-	(*Fork)(nil),                      // 21: homeport.shard.Fork
-	(*Namesakes)(nil),                 // 22: homeport.shard.Namesakes
-	(*State)(nil),                     // 23: homeport.shard.State
-	(*TakeoverRecord)(nil),            // 24: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),               // 25: homeport.shard.OrderRecord
-	(*Milestone)(nil),                 // 26: homeport.shard.Milestone
-	(*LossRecord)(nil),                // 27: homeport.shard.LossRecord
-	(*Losses)(nil),                    // 28: homeport.shard.Losses
-	(*ClearLosses)(nil),               // 29: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),  // 30: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),            // 31: homeport.v1.Region
-	(*homeportv1.ResolveRequest)(nil), // 32: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),         // 33: homeport.ownership.Account
-	(*homeportv1.Op)(nil),             // 34: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),     // 35: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),     // 36: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),           // 37: homeport.v1.Loss
+	(Kind)(0),                          // 0: homeport.shard.Kind
+	(*Command)(nil),                    // 1: homeport.shard.Command
+	(*Delivery)(nil),                   // 2: homeport.shard.Delivery
+	(*Create)(nil),                     // 3: homeport.shard.Create
+	(*SetQuota)(nil),                   // 4: homeport.shard.SetQuota
+	(*Move)(nil),                       // 5: homeport.shard.Move
+	(*Resolve)(nil),                    // 6: homeport.shard.Resolve
+	(*Batch)(nil),                      // 7: homeport.shard.Batch
+	(*Tick)(nil),                       // 8: homeport.shard.Tick
+	(*Meet)(nil),                       // 9: homeport.shard.Meet
+	(*Vouch)(nil),                      // 10: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 11: homeport.shard.Takeover
+	(*UndoStep)(nil),                   // 12: homeport.shard.UndoStep
+	(*Salvage)(nil),                    // 13: homeport.shard.Salvage
+	(*Seed)(nil),                       // 14: homeport.shard.Seed
+	(*Entry)(nil),                      // 15: homeport.shard.Entry
+	(*Undo)(nil),                       // 16: homeport.shard.Undo
+	(*Handover)(nil),                   // 17: homeport.shard.Handover
+	(*Resolution)(nil),                 // 18: homeport.shard.Resolution
+	(*Item)(nil),                       // 19: homeport.shard.Item
+	(*Watch)(nil),                      // 20: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 21: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 22: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 23: homeport.shard.Namesakes
+	(*State)(nil),                      // 24: homeport.shard.State
+	(*TakeoverRecord)(nil),             // 25: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 26: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 27: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 28: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 29: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 30: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 31: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 32: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 33: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 34: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),          // 35: homeport.ownership.Account
+	(*homeportv1.Op)(nil),              // 36: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 37: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 38: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 39: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	30, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	6,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	31, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	7,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	4,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	5,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	7,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	8,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
-	9,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	10, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	11, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
-	12, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	13, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	28, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	29, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	2,  // 14: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	31, // 15: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	31, // 16: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	32, // 17: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	31, // 18: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	33, // 19: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	14, // 20: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	31, // 21: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	23, // 22: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 23: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	34, // 24: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	15, // 25: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	16, // 26: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	17, // 27: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	35, // 28: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	31, // 29: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	31, // 30: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	31, // 31: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	31, // 32: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	31, // 33: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	36, // 34: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	14, // 35: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	31, // 36: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	36, // 37: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	20, // 38: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	21, // 39: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	33, // 40: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	24, // 41: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	25, // 42: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	27, // 43: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	26, // 44: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	35, // 45: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	35, // 46: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	37, // 47: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	27, // 48: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	5,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	6,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	8,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	9,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	10, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	11, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
+	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	29, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	30, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	4,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	2,  // 15: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	32, // 16: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	33, // 17: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	32, // 18: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	34, // 19: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	32, // 20: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	35, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	15, // 22: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	32, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	24, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 25: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	36, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	16, // 27: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	17, // 28: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	18, // 29: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	37, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	32, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	32, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	32, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	32, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	32, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	38, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	15, // 37: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	32, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	38, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	21, // 40: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	22, // 41: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	35, // 42: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	25, // 43: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	26, // 44: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	28, // 45: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	27, // 46: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	37, // 47: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 48: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	39, // 49: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	28, // 50: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3118,15 +3252,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
 		(*Command_Doubts)(nil),
+		(*Command_SetQuota)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,5 +161,5 @@ func memberSchema(schemas huma.Registry, m member) *huma.Schema {
 	case protoreflect.DoubleKind:
 		return &huma.Schema{Type: "number"}
 	}
-	return &huma.Schema{Type: "integer", Format: "int64"}
+	return &huma.Schema{Type: "integer", Format: "int64", Nullable: m.nullable}
 }

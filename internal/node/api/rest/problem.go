@@ -28,6 +28,7 @@ var statuses = map[pb.Code]int{
 	pb.Code_CODE_NOT_CAUGHT_UP:        http.StatusServiceUnavailable,
 	pb.Code_CODE_UNAVAILABLE:          http.StatusServiceUnavailable,
 	pb.Code_CODE_DISK_FULL:            http.StatusInsufficientStorage,
+	pb.Code_CODE_QUOTA_EXCEEDED:       http.StatusInsufficientStorage,
 }
 
 const problemType = "application/problem+json"

@@ -39,7 +39,7 @@ type member struct {
 	field    protoreflect.FieldDescriptor
 	name     string
 	optional bool
-	// nullable: an empty document, an unspecified enum and the cursor after the last page are null.
+	// nullable: an empty document, an unspecified enum, the cursor after the last page and an absent quota are null.
 	nullable bool
 }
 
@@ -52,7 +52,7 @@ func membersOf(message protoreflect.MessageDescriptor) []member {
 	var members []member
 	for field := range each(message.Fields()) {
 		m := member{field: field, name: string(field.Name()), optional: omittedIfEmpty[field.FullName()]}
-		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind || m.name == "next"
+		m.nullable = field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.EnumKind || m.name == "next" || m.name == "max_bytes"
 		if name, ok := renamed[field.FullName()]; ok {
 			m.name = name
 		}

@@ -47,6 +47,9 @@ func dataRoutes() []*route {
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
 		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
 	}), {
+		method: "PUT", path: tenant + "/quota", id: "setQuota", summary: "Limit the bytes that a tenant may hold, or lift its limit.",
+		parameters: []*parameter{tenantParameter}, takes: newQuota{}, gives: ok(message(&pb.Tenant{})), request: setQuota,
+	}, {
 		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
 		parameters: []*parameter{ownerParameter, limitParameter, cursorParameter}, gives: ok(message(&pb.ListTenantsResponse{})), request: listTenants,
 	}, {
@@ -87,6 +90,21 @@ func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
 		status = http.StatusCreated
 	}
 	respondJSON(w, status, appendMessage(nil, response.GetCreateTenant().GetTenant().ProtoReflect()))
+}
+
+type newQuota struct {
+	MaxBytes *int64 `json:"max_bytes" minimum:"0" nullable:"true"`
+}
+
+func setQuota(in *input) *pb.Request {
+	// Only an explicit null lifts a quota. If the member is missing, this value stays and is refused.
+	body := newQuota{MaxBytes: new(int64(-1))}
+	in.decode(smallBody, &body)
+	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter)}
+	if body.MaxBytes != nil {
+		request.MaxBytes = new(uint64(*body.MaxBytes))
+	}
+	return &pb.Request{Body: &pb.Request_SetQuota{SetQuota: request}}
 }
 
 func getTenant(in *input) *pb.Request {

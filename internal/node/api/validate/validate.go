@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"math"
 	"net"
 	"strings"
 	"unicode/utf8"
@@ -58,6 +59,9 @@ func Request(request *pb.Request) *pb.Error {
 // validOrder checks an operator's request.
 func validOrder(request *pb.Request) *pb.Error {
 	switch body := request.Body.(type) {
+	case *pb.Request_SetQuota:
+		return cmp.Or(validName("tenant", body.SetQuota.GetTenant()),
+			That(body.SetQuota.GetMaxBytes() <= math.MaxInt64, "max_bytes must be a number of bytes, or null to lift the quota"))
 	case *pb.Request_Move:
 		return validMove(body.Move)
 	case *pb.Request_Failover:

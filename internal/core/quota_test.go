@@ -1,0 +1,84 @@
+package core_test
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/core"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func setQuota(tenant string, maxBytes *uint64) *pb.Request {
+	return &pb.Request{Body: &pb.Request_SetQuota{SetQuota: &pb.SetQuotaRequest{Tenant: tenant, MaxBytes: maxBytes}}}
+}
+
+// holds demands that both regions come to show this size and quota.
+func (c *cluster) holds(name string, records, bytes, maxBytes uint64) {
+	c.Helper()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		t := c.tenant(region, name)
+		equal(c, "records, bytes and quota in "+region.Name(), [3]uint64{t.Records, t.Bytes, t.GetMaxBytes()}, [3]uint64{records, bytes, maxBytes})
+	}
+}
+
+func TestAQuotaRefusesOnlyGrowth(t *testing.T) {
+	const exceeded = pb.Code_CODE_QUOTA_EXCEEDED
+	c := newCluster(t)
+	c.create("acme", east)
+	c.must(west, setQuota("acme", new(uint64(10))))
+	c.must(east, put("acme", "a", "1234", ""))
+	c.must(east, put("acme", "b", "1234", "fills it"))
+	c.expect(exceeded, east, put("acme", "c", "1", ""))
+	c.expect(exceeded, west, put("acme", "a", "12345", ""))
+	c.must(east, put("acme", "a", "4321", ""))
+	c.must(east, put("acme", "b", "1234", "fills it"))
+	c.holds("acme", 2, 10, 10)
+
+	swap := put("acme", "c", "123456789", "")
+	swap.GetCommit().Ops = append(swap.GetCommit().Ops, &pb.Op{Key: "a"}, &pb.Op{Key: "a"}, &pb.Op{Key: "c", Value: []byte("123")})
+	c.must(east, swap)
+	c.holds("acme", 2, 9, 10)
+
+	c.must(east, setQuota("acme", new(uint64(0))))
+	c.must(east, put("acme", "b", "1", ""))
+	c.must(east, put("acme", "c", "", ""))
+	c.must(east, put("acme", "never", "", ""))
+	c.expect(exceeded, east, put("acme", "c", "1", ""))
+	c.holds("acme", 1, 2, 0)
+}
+
+func TestAQuotaHoldsThroughAMoveAndOverridesTheDefault(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.DefaultMaxBytes = 3 })
+	c.create("acme", east)
+	c.expect(pb.Code_CODE_QUOTA_EXCEEDED, east, put("acme", "a", "123", ""))
+	c.must(east, setQuota("acme", new(uint64(5))))
+	c.must(east, put("acme", "a", "123", ""))
+	c.must(east, &pb.Request{Body: &pb.Request_Move{Move: &pb.MoveRequest{To: west, Tenants: []string{"acme"}}}})
+	c.awaitOwner("acme", west)
+	c.expect(pb.Code_CODE_QUOTA_EXCEEDED, west, put("acme", "b", "1", ""))
+	c.must(west, put("acme", "a", "1234", ""))
+	c.holds("acme", 1, 5, 5)
+	c.must(east, setQuota("acme", nil))
+	c.holds("acme", 1, 5, 3)
+}
+
+func TestATakeoverUndoesSizesAndQuotasWithTheirEntries(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+	c.must(east, setQuota("acme", new(uint64(4)))) // It is not answered until West has it, so the cut cannot take it.
+	c.cut()
+	c.must(east, setQuota("acme", new(uint64(100))))
+	c.must(east, put("acme", "b", "123456789", ""))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.expect(pb.Code_CODE_QUOTA_EXCEEDED, west, put("acme", "c", "12", ""))
+	c.must(west, setQuota("acme", new(uint64(5))))
+	c.heal()
+	c.start(east)
+	c.holds("acme", 1, 2, 5)
+	equal(c, "undone quotas", c.takeovers(west)[0].UndoneQuotas, 1)
+
+	c.must(west, resolve(c.ledger(west)[0].Id, false)) // The write was acknowledged once, so no quota refuses its replay.
+	c.holds("acme", 2, 12, 5)
+}

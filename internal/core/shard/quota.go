@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// size is what a tenant holds, or a change in that. A record counts for its key and its document as the
+// client sent them, so the figure does not depend on how well they compress.
+//
+// Only the owner's region reads what a write replaces. The write's entry carries the change, which the
+// other region adds and an undo subtracts.
+type size struct{ records, bytes int64 }
+
+// sizeOf takes a packed document, which is empty if there is no record.
+func sizeOf(keyBytes int, packed []byte) size {
+	if len(packed) == 0 {
+		return size{}
+	}
+	return size{1, int64(keyBytes + packing.Size(packed))}
+}
+
+func (s *size) add(other size)      { s.records, s.bytes = s.records+other.records, s.bytes+other.bytes }
+func (s *size) subtract(other size) { s.add(size{-other.records, -other.bytes}) }
+
+// growth returns how a commit changes its tenant's size, given the stored record that each operation's key had before it.
+func growth(ops []*pb.Op, before [][]byte) (added size) {
+	counted := map[string]bool{}
+	for i, op := range slices.Backward(ops) { // Of several operations on one key, only the last has any effect.
+		if !counted[op.Key] {
+			counted[op.Key] = true
+			added.add(sizeOf(len(op.Key), op.Value))
+			added.subtract(sizeOf(len(op.Key), parseRecord(before[i]).packed))
+		}
+	}
+	return added
+}
+
+// quota is one more than the most bytes that a tenant may hold, so that its zero value is no quota.
+type quota uint64
+
+func quotaOf(maxBytes *uint64) quota {
+	if maxBytes == nil {
+		return 0
+	}
+	return quota(*maxBytes + 1)
+}
+
+func (q quota) maxBytes() *uint64 {
+	if q == 0 {
+		return nil
+	}
+	return new(uint64(q - 1))
+}
+
+func (q quota) orDefault(maxBytes uint64) quota {
+	if q == 0 && maxBytes != 0 {
+		return quotaOf(&maxBytes)
+	}
+	return q
+}
+
+// refuse never refuses a write that adds no bytes, so a tenant whose quota was lowered can always get back under it.
+func (q quota) refuse(held, added size) *pb.Error {
+	if q == 0 || added.bytes <= 0 || quota(held.bytes+added.bytes) < q {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
+		"delete some records, or ask an admin to raise its quota", held.bytes, q-1, added.bytes)
+}
+
+// setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region
+// before any move does, and each write is judged by the quota that is in force at its place in the order.
+func (c *change) setQuota(command *shardpb.SetQuota) Result {
+	if e := Unwritable(c.account); e != nil {
+		return refused(e)
+	}
+	name := command.Request.GetTenant()
+	if c.tenants.authority(name).owner != c.here {
+		return Result{Elsewhere: true}
+	}
+	t := c.tenants.current(name)
+	if !t.exists() {
+		return refused(noSuchTenant(name))
+	}
+	offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()})
+	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.tenants.current(name))}}}
+	if command.AwaitDelivery {
+		answer.Offset = offset
+	}
+	return answer
+}
