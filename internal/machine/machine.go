@@ -42,8 +42,8 @@ type Machine interface {
 	Post(f func())
 	// Go runs work, which may block, off the loop, and then done on the loop.
 	Go(work, done func())
-	// Each calls f(0) to f(n-1), perhaps in parallel, and returns when all have.
-	Each(n int, f func(i int))
+	// Compute is Go for work that waits for the disk only if what it reads is not in memory.
+	Compute(work, done func())
 	// Fail ends the process at once, as after a failed fsync. It does not return. Safe from any goroutine.
 	Fail(err error)
 }

@@ -142,17 +142,17 @@ var mutants = []mutant{
 	},
 	{
 		"save a checkpoint without the undos that wait",
-		[]edit{{"replica/checkpoint.go", ` || !g.survives(g.settle(), "settling")`, ""}},
+		[]edit{{"replica/checkpoint.go", "\tg.settle(func() {\n\t\tif g.applied", "\tg.whenIdle(func() {\n\t\tif g.applied"}},
 		simulator,
 	},
 	{
 		"send a snapshot without the undos that wait",
-		[]edit{{"replica/snapshot_send.go", "if g.settle() != nil {", "if false {"}},
+		[]edit{{"replica/snapshot_send.go", "g.settle(func() {", "g.whenIdle(func() {"}},
 		catcher{"internal/core/replica", "TestASnapshotHasWhatWasKeptInMemory"},
 	},
 	{
 		"let an undo depend on when it is stored",
-		[]edit{{"shard/before.go", "u := c.shard.waiting.pop()", "u := c.shard.waiting.pop(); u.floor = c.account.UndoFloor"}},
+		[]edit{{"shard/before.go", "u := c.waiting.pop()", "u := c.waiting.pop(); u.floor = c.account.UndoFloor"}},
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{

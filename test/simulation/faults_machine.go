@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"syscall"
 	"time"
+
+	"tidewell.dev/homeport/internal/machine/sim"
 )
 
 func (f *fault) killNode() {
@@ -20,8 +22,9 @@ func (f *fault) pauseNode() {
 func (f *fault) slowDisk() {
 	if m := f.victim.machine; m != nil {
 		m.Slowness = pick(f.rand, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second)
+		m.ComputeTime = m.Slowness // as if every read missed the kernel's cache
 		f.note(f.kind, f.victim.name, "by", m.Slowness)
-		f.later(f.lasts, func() { m.Slowness = time.Millisecond })
+		f.later(f.lasts, func() { m.Slowness, m.ComputeTime = time.Millisecond, sim.UsualComputeTime })
 	}
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -81,7 +82,8 @@ func (o *origin) Load() error {
 	return err
 }
 
-func (o *origin) Apply(b keyspace.Batch, entries []replica.Entry) error {
+func (o *origin) Apply(b keyspace.Batch, committed iter.Seq[replica.Entry]) error {
+	entries := slices.Collect(committed)
 	if o.set || len(entries) == 0 {
 		return nil
 	}
@@ -95,7 +97,8 @@ func (o *origin) Apply(b keyspace.Batch, entries []replica.Entry) error {
 }
 
 func (*origin) Settle(keyspace.Batch) error { return nil }
-func (*origin) Applied()                    {}
+func (*origin) Loaded()                     {}
+func (*origin) Applied(b keyspace.Batch)    { b.Commit() }
 func (*origin) Changed(replica.Status)      {}
 func (*origin) Close()                      {}
 

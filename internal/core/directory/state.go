@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/directory/directorypb"
@@ -36,6 +37,7 @@ type state struct {
 	counters  *directorypb.Counters
 	// outcomes are those of the commands in the batch being applied.
 	outcomes []outcome
+	loaded   *state // between Load and Loaded
 }
 
 type outcome struct {
@@ -47,17 +49,22 @@ func (s *state) reset() {
 	s.chart, s.documents, s.counters = &chart{}, map[string]*directorypb.Document{}, &directorypb.Counters{}
 }
 
-// Load implements replica.StateMachine, as do Apply, Applied, Changed and Close.
+// Load implements replica.StateMachine, as do Loaded, Apply, Applied, Settle, Changed and Close.
 func (s *state) Load() error {
-	s.reset()
+	s.loaded = &state{}
+	s.loaded.reset()
 	prefix := replica.DirectoryGroup.Prefix()
 	var damage error
 	err := s.group.Store().Scan(prefix, key(keyAudit, nil), func(key, value []byte) bool {
-		damage = s.load(key[len(prefix):], value)
+		damage = s.loaded.load(key[len(prefix):], value)
 		return damage == nil
 	})
-	s.chart.Version = s.counters.ChartVersion
 	return errors.Join(err, damage)
+}
+
+func (s *state) Loaded() {
+	s.chart, s.documents, s.counters, s.loaded = s.loaded.chart, s.loaded.documents, s.loaded.counters, nil
+	s.chart.Version = s.counters.ChartVersion
 }
 
 func (s *state) load(key, value []byte) error {
@@ -83,8 +90,8 @@ func grow[T any](list *[]*T) *T {
 	return (*list)[len(*list)-1]
 }
 
-func (s *state) Apply(b keyspace.Batch, entries []replica.Entry) error {
-	for _, e := range entries {
+func (s *state) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
+	for e := range entries {
 		if e.Restart != nil {
 			s.restart(b, *e.Restart)
 			continue
@@ -172,7 +179,8 @@ func (s *state) record(b keyspace.Batch, r *pb.AuditRecord) {
 
 func (s *state) Settle(keyspace.Batch) error { return nil }
 
-func (s *state) Applied() {
+func (s *state) Applied(b keyspace.Batch) {
+	b.Commit()
 	outcomes := s.outcomes
 	s.outcomes = nil
 	if st := s.service.steward; st != nil {

@@ -108,6 +108,14 @@ func (b Batch) DeleteRange(start, end []byte) {
 	}
 }
 
+// Size returns about how many bytes of memory the batch's changes take.
+func (b Batch) Size() int {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	l := b.space.open()
+	return l.written.size - l.committed.size
+}
+
 // Commit shows the batch to all readers.
 func (b Batch) Commit() {
 	b.space.mu.Lock()

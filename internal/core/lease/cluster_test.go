@@ -2,6 +2,7 @@ package lease_test
 
 import (
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"slices"
@@ -350,9 +351,14 @@ func (c *cluster) fail(format string, args ...any) {
 // idleShard fills the one shard that a directory must place. Nothing is proposed to it.
 type idleShard struct{}
 
-func (idleShard) Load() error                                 { return nil }
-func (idleShard) Apply(keyspace.Batch, []replica.Entry) error { return nil }
-func (idleShard) Settle(keyspace.Batch) error                 { return nil }
-func (idleShard) Applied()                                    {}
-func (idleShard) Changed(replica.Status)                      {}
-func (idleShard) Close()                                      {}
+func (idleShard) Load() error { return nil }
+func (idleShard) Loaded()     {}
+func (idleShard) Apply(_ keyspace.Batch, entries iter.Seq[replica.Entry]) error {
+	for range entries {
+	}
+	return nil
+}
+func (idleShard) Settle(keyspace.Batch) error { return nil }
+func (idleShard) Applied(b keyspace.Batch)    { b.Commit() }
+func (idleShard) Changed(replica.Status)      {}
+func (idleShard) Close()                      {}

@@ -1,103 +1,179 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
-// parallelBytes is the least work that is worth waking other threads for.
-const parallelBytes = 32 << 10
+// Nobody can tell from an entry what it will take to apply. A commit of 300 bytes may make every replica read and
+// write 24 MiB, and any read may have to wait for the disk. So shards are applied by workers, while the loop goes on
+// with heartbeats, votes and leases. What a job has done is invisible until the loop commits its batch.
+//
+// The directory alone is applied on the loop, and is never held: the lease depends on it, and it reads only memory.
+const (
+	// A job ends with the Raft entry that takes it past either of these, so that memory and answers keep up with it.
+	mostJobBytes = 4 << 20
+	mostJobTime  = 5 * time.Millisecond
+	// Waking a worker costs more than most jobs do, so those of one turn share a worker. A job has its own if it
+	// has this much to apply, or if its group's last one took this long.
+	ownWorkerBytes = 32 << 10
+	ownWorkerTime  = time.Millisecond
+)
 
-// applyJob is one group's committed entries of one turn.
+// applyJob applies some of one group's committed entries, as one batch.
 type applyJob struct {
 	group   *Group
-	request *raftpb.Message
-	bytes   int
+	batch   keyspace.Batch
+	offered []*raftpb.Entry
 
+	// How far it got.
 	applied *replicapb.Applied
-	entries []Entry
+	bytes   int
 	took    time.Duration
 	err     error
 }
 
-func newApplyJob(g *Group, request *raftpb.Message) *applyJob {
-	return &applyJob{group: g, request: request, bytes: dataBytes(request.Entries)}
+// startApplying starts a job for each group that has entries to apply, and may.
+func (h *Host) startApplying() {
+	var shared []*applyJob
+	waiting := h.unapplied
+	h.unapplied = nil
+	for _, g := range waiting {
+		g.listed = false
+		switch job := g.nextJob(); {
+		case job == nil:
+		case g.id == DirectoryGroup:
+			job.run()
+			job.finish()
+		case g.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
+			h.runJobs([]*applyJob{job})
+		default:
+			shared = append(shared, job)
+		}
+	}
+	if len(shared) > 0 {
+		h.runJobs(shared)
+	}
 }
 
-func (h *Host) apply(jobs []*applyJob) {
-	bytes := 0
-	for _, job := range jobs {
-		bytes += job.bytes
+// applySoon lists the group for startApplying.
+func (g *Group) applySoon() {
+	if !g.listed {
+		g.listed = true
+		g.host.unapplied = append(g.host.unapplied, g)
 	}
-	if len(jobs) > 1 && bytes >= parallelBytes {
-		h.m.Each(len(jobs), func(i int) { jobs[i].run() })
-	} else {
+}
+
+// nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
+// log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
+func (g *Group) nextJob() *applyJob {
+	if len(g.committed) == 0 || g.busy() || g.settleErr != nil {
+		return nil
+	}
+	if g.id != DirectoryGroup && g.host.checkpointsBehind() {
+		g.applySoon()
+		return nil
+	}
+	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied}
+	for _, request := range g.committed {
+		// If Raft was restarted during the last job, it offers that job's entries again.
+		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
+			job.offered = append(job.offered, request.Entries[i:]...)
+		}
+	}
+	g.busySince = g.host.now
+	return job
+}
+
+func (h *Host) runJobs(jobs []*applyJob) {
+	h.m.Compute(h.whileOpen(func() {
 		for _, job := range jobs {
 			job.run()
 		}
-	}
-	for _, job := range jobs {
-		job.finish()
-	}
-	h.saveLargest()
+	}), func() {
+		for _, job := range jobs {
+			if !h.closed {
+				job.finish()
+			}
+		}
+	})
 }
 
 // Applying returns the time spent so far on applying the entries of groups that this node led.
 func (h *Host) Applying() time.Duration { return h.applying }
 
-// run may be off the loop, which waits for it.
 func (j *applyJob) run() {
-	g := j.group
-	j.applied = &replicapb.Applied{Roster: g.applied.Roster, RestartTerm: g.applied.RestartTerm, Lineage: g.applied.Lineage}
-	for _, e := range j.request.Entries {
-		j.applied.Index, j.applied.Term = e.GetIndex(), e.GetTerm()
-		if roster := rosterIn(e); roster != nil {
-			j.applied.Roster = roster
-		} else if restart := restartIn(e); restart != nil {
-			j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
-			j.entries = append(j.entries, Entry{Restart: restart})
-		} else if nonce := branchIn(e); nonce != 0 {
-			j.entries = append(j.entries, Entry{Branch: nonce})
-		} else {
-			j.entries = appendProposals(j.entries, e)
-		}
+	m := j.group.host.m
+	began := m.Now()
+	j.applied = &replicapb.Applied{
+		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 	}
+	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
+		for i, e := range j.offered {
+			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(began) >= mostJobTime) || !j.take(e, yield) {
+				return
+			}
+		}
+	})
+	j.took = m.Now().Sub(began)
+}
 
-	j.err = g.settleErr
-	if j.err == nil && len(j.entries) > 0 {
-		b, began := g.keys.Batch(), g.host.m.Now()
-		if j.err = g.state.Apply(b, j.entries); j.err == nil {
-			b.Commit()
+// take counts a Raft entry as applied, and yields what it holds for the state machine.
+func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
+	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
+	if roster := rosterIn(e); roster != nil {
+		j.applied.Roster = roster
+	} else if restart := restartIn(e); restart != nil {
+		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
+		return yield(Entry{Restart: restart})
+	} else if nonce := branchIn(e); nonce != 0 {
+		return yield(Entry{Branch: nonce})
+	} else if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
+		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
+			if !yield(Entry{Data: d.bytes()}) {
+				return false
+			}
 		}
-		j.took = g.host.m.Now().Sub(began)
 	}
+	return true
 }
 
 func (j *applyJob) finish() {
 	g := j.group
-	if !g.survives(j.err, "applying") {
+	defer g.release()
+	g.lastJobTook = j.took
+	if g.settleErr = j.err; g.erasing || !g.survives(j.err, "applying") {
 		return
 	}
 	before := g.roster()
 	g.applied = j.applied
-	if g.roster() != before {
+	if g.roster() != before && g.node != nil {
 		g.switchRoster(before)
 	}
-	for _, m := range j.request.Responses {
-		_ = g.node.Step(m)
+	for len(g.committed) > 0 && lastIndexOf(g.committed[0]) <= g.applied.Index {
+		for _, m := range g.committed[0].Responses {
+			_ = g.node.Step(m)
+		}
+		g.committed = slices.Delete(g.committed, 0, 1)
 	}
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
 		g.host.applying += j.took
 	}
 	g.log.release(g.applied.Index)
-	if len(j.entries) > 0 {
-		g.state.Applied()
-		g.sortKeys()
-	}
+	g.state.Applied(j.batch)
+	g.sortKeys()
+	g.finishTurn()
+	g.host.saveLargest()
+}
+
+func lastIndexOf(request *raftpb.Message) uint64 {
+	return request.Entries[len(request.Entries)-1].GetIndex()
 }
 
 func dataBytes(entries []*raftpb.Entry) (n int) {

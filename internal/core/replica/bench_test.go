@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -131,8 +132,8 @@ type orders struct {
 	fresh []Entry
 }
 
-func (o *orders) Apply(b keyspace.Batch, entries []Entry) error {
-	o.fresh = slices.DeleteFunc(entries, func(e Entry) bool { return e.Restart != nil })
+func (o *orders) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
+	o.fresh = slices.DeleteFunc(slices.Collect(entries), func(e Entry) bool { return e.Restart != nil })
 	for _, e := range o.fresh {
 		o.count++
 		record := binary.BigEndian.AppendUint64(append(o.group.id.Prefix(), 'r'), o.count*0x9e3779b97f4a7c15)
@@ -145,7 +146,8 @@ func (o *orders) Apply(b keyspace.Batch, entries []Entry) error {
 
 func (*orders) Settle(keyspace.Batch) error { return nil }
 
-func (o *orders) Applied() {
+func (o *orders) Applied(b keyspace.Batch) {
+	b.Commit()
 	if !o.group.status.Leading {
 		return
 	}
@@ -157,6 +159,7 @@ func (o *orders) Applied() {
 }
 
 func (o *orders) Load() error    { return nil }
+func (o *orders) Loaded()        {}
 func (o *orders) Changed(Status) {}
 func (o *orders) Close()         {}
 

@@ -11,7 +11,7 @@ import (
 // makes one at a time, of the copy that has most to save, so that the work is spread and each is large.
 
 const (
-	// Past so many times its share of memory, applying waits for checkpoints.
+	// Past so many times its share of memory, shards apply nothing until checkpoints have caught up.
 	mostUnsavedShares = 4
 	// longestUnsaved bounds how long a quiet copy's deletions take to free the disk.
 	longestUnsaved = 60 * second
@@ -42,43 +42,57 @@ func (g *Group) unsealed() int {
 	return g.keys.Unsealed()
 }
 
-// settle makes the copy's keys say all that its state machine knows. After a failure they never will.
-func (g *Group) settle() error {
-	if g.settleErr != nil {
-		return g.settleErr
-	}
-	b := g.keys.Batch()
-	if g.settleErr = g.state.Settle(b); g.settleErr == nil {
-		b.Commit()
-	}
-	return g.settleErr
+// settle makes the copy's keys say all that its state machine knows, and then calls settled on the loop, before
+// anything more is applied. After a failure they never will, and settled is not called.
+func (g *Group) settle(settled func()) {
+	g.whenIdle(func() {
+		switch b := g.keys.Batch(); {
+		case g.erasing || g.settleErr != nil:
+		case g.id == DirectoryGroup:
+			settled() // It keeps nothing back, and must never wait for a worker.
+		default:
+			g.occupy(g.host.m.Compute, func() error { return g.state.Settle(b) }, func(err error) {
+				if g.settleErr = err; !g.erasing && g.survives(err, "settling") {
+					b.Commit()
+					settled()
+				}
+			})
+		}
+	})
 }
 
-// seal begins a checkpoint, which is durable after the next Save of the copy's keys.
+// seal begins a checkpoint, which awaitSaved makes durable.
 func (g *Group) seal() {
-	if g.installing || g.erasing || g.applied.Index == g.sealed.index || !g.survives(g.settle(), "settling") {
+	if g.installing || g.applied.Index == g.sealed.index {
 		return
 	}
-	b := g.keys.Batch()
-	b.Set(g.id.appliedKey(), codec.Encode(g.applied))
-	b.Commit()
-	g.keys.Seal()
-	g.sealed = checkpoint{g.applied.Index, g.host.now}
+	g.settle(func() {
+		if g.applied.Index == g.sealed.index {
+			return // another was queued before this one
+		}
+		b := g.keys.Batch()
+		b.Set(g.id.appliedKey(), codec.Encode(g.applied))
+		b.Commit()
+		g.keys.Seal()
+		g.sealed = checkpoint{g.applied.Index, g.host.now}
+	})
 }
 
-// saveLargest keeps what is unsaved within its share of memory.
+// checkpointsBehind reports whether what is unsaved has all the memory that it may.
+func (h *Host) checkpointsBehind() bool {
+	return h.store.Unsaved() > mostUnsavedShares*unsavedShare(h.config.MemoryBytes)
+}
+
+// saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
-	share := unsavedShare(h.config.MemoryBytes)
-	if h.store.Unsaved() > share && !h.saving {
+	if h.store.Unsaved() > unsavedShare(h.config.MemoryBytes) && !h.saving {
 		g := slices.MaxFunc(h.sorted, func(a, b *Group) int { return cmp.Compare(a.unsealed(), b.unsealed()) })
 		if g.unsealed() > 0 {
 			h.save(g)
 		}
 	}
-	if h.store.Unsaved() > mostUnsavedShares*share {
-		for _, g := range h.sorted {
-			g.survives(g.keys.Save(), "saving a checkpoint")
-		}
+	if len(h.unapplied) > 0 && !h.checkpointsBehind() {
+		h.turnSoon()
 	}
 }
 
@@ -100,6 +114,19 @@ func (h *Host) save(g *Group) {
 
 // awaitSaved calls done once the checkpoints that these copies have begun are durable.
 func (h *Host) awaitSaved(groups []*Group, done func()) {
+	unsealed := len(groups) + 1
+	sealed := func() {
+		if unsealed--; unsealed == 0 {
+			h.saveSealed(groups, done)
+		}
+	}
+	for _, g := range groups {
+		g.whenIdle(sealed)
+	}
+	sealed()
+}
+
+func (h *Host) saveSealed(groups []*Group, done func()) {
 	errs := make([]error, len(groups))
 	h.offLoop(func() error {
 		for i, g := range groups {

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/machine/sim"
 )
 
 // burst proposes n values to a group at once.
@@ -38,15 +40,35 @@ func TestAQuietGroupIsSavedInTime(t *testing.T) {
 	c.await("a checkpoint", time.Duration(longestUnsaved+2*second)*tick, func() bool { return store.Unsaved() == 0 })
 }
 
-func TestApplyingWaitsForCheckpointsThatFallBehind(t *testing.T) {
-	c := running(t, 1, 1)
-	h := c.node("a").host
-	most := mostUnsavedShares * unsavedShare(h.config.MemoryBytes)
-	done := c.burst(0, most/20)
-	c.RunUntil(time.Second, func() bool { return done() || h.store.Unsaved() > most })
-	if !done() || h.store.Unsaved() > most {
-		t.Fatalf("%d bytes are unsaved between turns; at most %d may be", h.store.Unsaved(), most)
+func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
+	c := running(t, 3, 1)
+	slow := c.node("c")
+	slow.syncTime = time.Hour
+	g, most := slow.lists[0].group, mostUnsavedShares*unsavedShare(slow.host.config.MemoryBytes)
+	const mostForAValue = 300
+	for range most / 20 {
+		c.write(1)
+		if unsaved := slow.host.store.Unsaved(); unsaved > most+2*mostForAValue {
+			t.Fatalf("%d bytes are unsaved; at most %d may be, and one job's", unsaved, most)
+		}
 	}
+	if g.log.head.Commit < g.applied.Index+100 || !c.node("a").host.Up("c") {
+		t.Fatalf("it should be heard from, and follow the log without applying it\n%s", c)
+	}
+	slow.syncTime = 0
+	c.Run(time.Hour)
+	c.settle()
+}
+
+func TestALeaderWhoseReadHangsGivesWay(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	a.m.ComputeTime = time.Hour
+	c.burst(0, 1)
+	c.Run(tick)
+	a.m.ComputeTime = sim.UsualComputeTime
+	c.await("another leader", 3*time.Second, func() bool { l := c.leader(0); return l != nil && l.node != a })
+	c.write(3)
 }
 
 func TestASnapshotHasWhatWasKeptInMemory(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -317,8 +318,10 @@ func (l *list) Load() error {
 	return err
 }
 
-func (l *list) Apply(b keyspace.Batch, entries []Entry) error {
-	for _, e := range entries {
+func (l *list) Loaded() {}
+
+func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
+	for e := range entries {
 		value := string(e.Data)
 		if e.Restart != nil {
 			value = fmt.Sprintf("restart whole=%v %x", e.Restart.Whole, e.Restart.Nonce)
@@ -343,7 +346,8 @@ func (l *list) Settle(b keyspace.Batch) error {
 	return nil
 }
 
-func (l *list) Applied() {
+func (l *list) Applied(b keyspace.Batch) {
+	b.Commit()
 	c, id := l.cluster, l.group.ID()
 	for _, value := range l.fresh {
 		if l.length == len(c.history[id]) {

@@ -117,6 +117,7 @@ func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
 	}
 	b.Commit()
 	damaged.group.seal()
+	c.Run(time.Millisecond)
 	if err := keys.Save(); err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,7 @@
 //
 // Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A
 // turn (turn.go) then does the work of all touched groups at once: it appends to the log, sends one
-// message a peer, and applies what is committed. A leader sends entries while it syncs them;
+// message a peer, and gives what is committed to workers, which apply it (apply.go). A leader sends entries while it syncs them;
 // acknowledgements and votes, its own included, wait for the sync (sync.go).
 //
 // # The disk
@@ -46,6 +46,7 @@
 // # Invariants
 //
 //   - Nothing is acknowledged, and no vote given, before it is synced.
+//   - The loop waits for no disk and no worker. A group whose state machine is busy is held instead (busy.go).
 //   - Only committed entries are applied, and a state and its applied index change together.
 //   - A message is meant for one life of a process. No other life acts on it.
 //   - A learner's copy comes whole from the present leader, so it holds no rival history.

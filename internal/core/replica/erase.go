@@ -47,15 +47,17 @@ func (g *Group) erase(why string) {
 	g.abortIncoming()
 	g.stopRaft()
 	g.publish()
-	g.state.Close()
 
 	g.log.erase()
 	h.syncer.request()
 	h.turnSoon()
-	h.offLoop(func() error { return g.keys.Replace(nil) }, func(err error) {
-		h.must(err, "erasing a copy")
-		h.remove(g)
-		h.Place(g.id, g.placement)
-		g.countUnready(false)
+	g.whenIdle(func() {
+		g.state.Close()
+		g.occupy(h.m.Go, func() error { return g.keys.Replace(nil) }, func(err error) {
+			h.must(err, "erasing a copy")
+			h.remove(g)
+			h.Place(g.id, g.placement)
+			g.countUnready(false)
+		})
 	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,12 @@ type Group struct {
 	acked  position    // the last acknowledgement given: the leader's term, and an index
 
 	rosterSync uint64 // the sync that records that the roster is committed
+
+	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
+	listed      bool              // among the host's unapplied
+	lastJobTook time.Duration
+	busySince   ticks    // zero unless a worker has the state machine. See busy.go.
+	queued      []func() // for when none has
 
 	sealed    checkpoint
 	settleErr error // why its keys lack some of what it has applied
@@ -74,6 +81,7 @@ func (h *Host) openGroup(c storedCopy) *Group {
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)
 	if g.survives(g.log.loadUnapplied(g.applied.Index), "reading the log") && g.survives(g.state.Load(), "loading") {
+		g.state.Loaded()
 		g.meetPeers()
 	}
 	return g

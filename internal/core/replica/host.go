@@ -59,12 +59,13 @@ type Host struct {
 	retiring     bool
 	keepLogUntil ticks
 
-	groups   map[GroupID]*Group
-	sorted   []*Group // replaced, never changed, so that it can be ranged over while groups come and go
-	touched  []*Group // for the next turn
-	awake    []*Group // for the next tick
-	turnDue  bool
-	applying time.Duration
+	groups    map[GroupID]*Group
+	sorted    []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	touched   []*Group // for the next turn
+	awake     []*Group // for the next tick
+	unapplied []*Group // that may have committed entries, and no job
+	turnDue   bool
+	applying  time.Duration
 
 	peers     map[uint64]*peer // by Raft ID
 	peerList  []*peer
@@ -193,6 +194,8 @@ func (h *Host) tick() {
 	h.m.After(tick, h.tick)
 
 	h.syncer.watch()
+	h.watchWorkers()
+	h.saveLargest()
 	h.armWatermark()
 	h.watchSpeed()
 	h.eraseDamaged()
@@ -230,17 +233,22 @@ func (h *Host) remove(g *Group) {
 // offLoop runs work off the loop and then done on it. Once the host is closed, neither starts.
 func (h *Host) offLoop(work func() error, done func(error)) {
 	var err error
-	h.m.Go(func() {
-		h.working.RLock()
-		defer h.working.RUnlock()
-		if !h.closed {
-			err = work()
-		}
-	}, func() {
+	h.m.Go(h.whileOpen(func() { err = work() }), func() {
 		if !h.closed {
 			done(err)
 		}
 	})
+}
+
+// whileOpen wraps work for a worker, so that it does not start after Close, and Close waits for it.
+func (h *Host) whileOpen(work func()) func() {
+	return func() {
+		h.working.RLock()
+		defer h.working.RUnlock()
+		if !h.closed {
+			work()
+		}
+	}
 }
 
 func (h *Host) unlessClosed(receive func(machine.Sender, []byte)) func(machine.Sender, []byte) {

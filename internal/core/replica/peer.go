@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -159,7 +158,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 func (p *peer) reborn(life uint64) {
 	h := p.host
 	// Answers to the old life must be out of Raft, and marked as its, before the new one is known.
-	h.turn(math.MaxInt)
+	h.turn()
 	p.update(false, false)
 	p.life, p.link, p.punctuality = life, link{}, punctuality{}
 	for _, g := range h.sorted {

@@ -114,12 +114,3 @@ func restartIn(e *raftpb.Entry) *Restart {
 	}
 	return &Restart{Whole: data[1]&flagWhole != 0, Lossy: data[1]&flagLossy != 0, Nonce: binary.BigEndian.Uint64(data[2:])}
 }
-
-func appendProposals(entries []Entry, e *raftpb.Entry) []Entry {
-	if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
-		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
-			entries = append(entries, Entry{Data: d.bytes()})
-		}
-	}
-	return entries
-}

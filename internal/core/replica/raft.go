@@ -54,7 +54,7 @@ func (g *Group) startRaft() {
 // stopRaft drops all that Raft has not yet handed over, as a crash would.
 func (g *Group) stopRaft() {
 	g.endLeadership()
-	g.node, g.leader = nil, nil
+	g.node, g.leader, g.committed = nil, nil, nil
 }
 
 // step gives Raft a message. Raft refuses only what comes from strangers or at the wrong time, and

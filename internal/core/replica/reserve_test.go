@@ -57,8 +57,11 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	c := running(t, 1, 1)
 	a, stopped := c.node("a"), 0
 	c.write(200) // so that the log no longer has what the store does
-	const tries = 20
-	for writes := range int64(tries) {
+	// How many writes a start makes depends on the compaction that is due, so the tries go on until one has had enough.
+	const leastTries, mostTries = 20, 100
+	tries := 0
+	for ; tries < leastTries || tries == stopped && tries < mostTries; tries++ {
+		writes := int64(tries)
 		c.kill(a)
 		if err := c.startWithRoomFor(a, writes); err != nil {
 			stopped++

@@ -132,33 +132,42 @@ func (g *Group) install(in *incoming) {
 	}
 	g.stopRaft()
 	g.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
-	if g.erasing {
-		return
-	}
 	g.installing, g.incoming = true, nil
 	g.publish()
-	h.offLoop(func() error { return g.keys.Replace(in.builder) }, func(err error) {
-		h.receiving--
-		g.installing = false
-		if !g.survives(err, "installing a snapshot") {
-			h.discard(in.builder)
-			return
+	var loadErr error
+	replace := func() (err error) {
+		if err = g.keys.Replace(in.builder); err == nil {
+			loadErr = g.state.Load()
 		}
-		g.applied, g.sealed = in.offer.Applied, checkpoint{in.offer.Applied.Index, h.now}
-		at := position{g.applied.Term, g.applied.Index}
-		g.log.adoptTerm(in.offer.Term)
-		g.log.restartAt(at)
-		if in.offer.Seed {
-			g.suspect()
-			g.compared, g.floor, g.seededIn = true, at, in.offer.Term
-		}
-		if g.survives(g.state.Load(), "loading a snapshot") {
-			g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
-			g.meetPeers()
-			g.startRaft()
-			g.sendReply(in.from, in.id, replicapb.Reply_DONE)
-		}
+		return err
+	}
+	g.whenIdle(func() {
+		g.occupy(h.m.Go, replace, func(err error) {
+			h.receiving--
+			g.installing, g.settleErr = false, nil
+			if !g.survives(err, "installing a snapshot") {
+				h.discard(in.builder)
+			} else if g.survives(loadErr, "loading a snapshot") {
+				g.installed(in)
+			}
+		})
 	})
+}
+
+func (g *Group) installed(in *incoming) {
+	g.applied, g.sealed = in.offer.Applied, checkpoint{in.offer.Applied.Index, g.host.now}
+	at := position{g.applied.Term, g.applied.Index}
+	g.log.adoptTerm(in.offer.Term)
+	g.log.restartAt(at)
+	if in.offer.Seed {
+		g.suspect()
+		g.compared, g.floor, g.seededIn = true, at, in.offer.Term
+	}
+	g.state.Loaded()
+	g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
+	g.meetPeers()
+	g.startRaft()
+	g.sendReply(in.from, in.id, replicapb.Reply_DONE)
 }
 
 func (g *Group) tendIncoming() {

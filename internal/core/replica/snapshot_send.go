@@ -69,14 +69,15 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 }
 
 func (g *Group) offer(o *outgoing) {
-	if g.settle() != nil {
-		g.wake() // to be erased
-		return
-	}
-	o.view = g.keys.Snapshot()
-	offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
-	o.sentAt = g.host.m.Now()
-	o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
+	g.settle(func() {
+		if !slices.Contains(g.host.sending, o) {
+			return
+		}
+		o.view = g.keys.Snapshot()
+		offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
+		o.sentAt = g.host.m.Now()
+		o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
+	})
 }
 
 func (p *peer) transfer(t *replicapb.Transfer) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
 )
@@ -28,18 +30,22 @@ func (id GroupID) key(kind byte) []byte { return []byte{byte(id >> 8), byte(id),
 // DirectoryGroup is the one group that is not a shard.
 const DirectoryGroup GroupID = 0xfffe
 
-// StateMachine is what a group replicates.
+// StateMachine is what a group replicates. Load, Apply and Settle may run on a worker, one at a time, while the loop
+// goes on and calls Changed. They may wait for the disk, and must change nothing that the loop or a reader sees.
+// The directory's Apply is the exception: it runs on the loop, reads only memory, and leaves nothing to settle.
 type StateMachine interface {
 	// Load reads the state from the store: when the copy opens, and after a snapshot replaced it.
-	// The copy is not Ready from before its keys are touched until after Load. After a crash the
+	// The copy is not Ready from before its keys are touched until after Loaded. After a crash the
 	// state may be an older one; the entries since are applied again before the copy is Ready.
 	Load() error
-	// Apply executes committed entries into a batch, the same way on every copy. The loop
-	// waits meanwhile, but other groups may be applying in parallel: touch nothing shared.
-	Apply(b keyspace.Batch, entries []Entry) error
-	// Applied runs on the loop once that batch is visible in the store.
-	Applied()
-	// Settle runs on the loop before a checkpoint or a snapshot, and writes whatever Apply has kept
+	// Loaded runs on the loop, and puts that state in use.
+	Loaded()
+	// Apply executes committed entries into a batch, the same way on every copy. It must take them all. Copies
+	// differ in how many they are given at a time, and there may be none.
+	Apply(b keyspace.Batch, entries iter.Seq[Entry]) error
+	// Applied runs on the loop. It commits that batch, and puts the new state in use.
+	Applied(b keyspace.Batch)
+	// Settle comes before a checkpoint or a snapshot, and writes whatever Apply has kept
 	// only in memory. If nothing was applied since the last time, it must write nothing.
 	Settle(b keyspace.Batch) error
 	// Changed runs on the loop when the copy's status changes.

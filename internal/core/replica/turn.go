@@ -5,11 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// turnBytes bounds what one turn applies, so that pulses and messages are never long kept waiting.
-const turnBytes = 512 << 10
-
-// touch has the group take part in the next turn that has room. The directory goes first, since the
-// region's lease hangs on it.
+// touch has the group take part in the next turn. The directory goes first, since the region's lease hangs on it.
 func (g *Group) touch() {
 	switch h := g.host; {
 	case g.touched:
@@ -27,26 +23,21 @@ func (h *Host) turnSoon() {
 		h.turnDue = true
 		h.m.Soon(func() {
 			h.turnDue = false
-			h.turn(turnBytes)
+			h.turn()
 		})
 	}
 }
 
-// turn does what Raft asks for all the touched groups together, applying about budget bytes at most.
-func (h *Host) turn(budget int) {
+// turn does what Raft asks for all the touched groups together.
+func (h *Host) turn() {
 	if h.closed {
 		return
 	}
-	var jobs []*applyJob
-	taken := 0
-	for ; taken < len(h.touched) && budget > 0; taken++ {
-		if job := h.touched[taken].collect(); job != nil {
-			jobs = append(jobs, job)
-			budget -= job.bytes
-		}
+	for i := 0; i < len(h.touched); i++ {
+		h.touched[i].collect()
 	}
-	groups := h.touched[:taken:taken]
-	h.touched = h.touched[taken:]
+	groups := h.touched
+	h.touched = nil
 	for _, g := range groups {
 		g.touched = false
 	}
@@ -56,26 +47,23 @@ func (h *Host) turn(budget int) {
 	for _, p := range h.peerList {
 		p.flushWhenDue()
 	}
-	h.apply(jobs)
+	h.startApplying()
 
 	for _, g := range groups {
 		g.finishTurn()
 	}
-	if len(h.touched) > 0 {
-		h.turnSoon()
-	}
 }
 
-// collect takes Raft's output: it writes and sends, and returns what is to be applied.
-func (g *Group) collect() (job *applyJob) {
+// collect takes Raft's output: it writes and sends, and queues what is to be applied.
+func (g *Group) collect() {
 	if g.node == nil {
-		return nil
+		return
 	}
 	if g.lead != nil {
 		g.submitBarriers()
 	}
 	if !g.node.HasReady() {
-		return nil
+		return
 	}
 	ready := g.node.Ready()
 	term := g.term()
@@ -90,12 +78,12 @@ func (g *Group) collect() (job *applyJob) {
 		case raftpb.MsgStorageAppend:
 			g.respondAfterSync(m.Responses)
 		case raftpb.MsgStorageApply:
-			job = newApplyJob(g, m)
+			g.committed = append(g.committed, m)
+			g.applySoon()
 		default:
 			g.send(m)
 		}
 	}
-	return job
 }
 
 func (g *Group) persist(ready raft.Ready) {

@@ -24,7 +24,7 @@ func FuzzEnvelope(f *testing.F) {
 			return
 		}
 		for _, entry := range e.message.GetEntries() {
-			_, _, _ = rosterIn(entry), restartIn(entry), appendProposals(nil, entry)
+			(&applyJob{applied: &replicapb.Applied{}}).take(entry, func(Entry) bool { return true })
 		}
 		once := appendEnvelope(nil, e)
 		d = decoder{rest: once}

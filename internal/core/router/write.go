@@ -50,7 +50,7 @@ func (r *Router) write(j *job) {
 	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
 		r.admit(j, s)
 	case j.source != farRegion:
-		r.forward(j, s, epoch)
+		r.forward(j, s, epoch, false)
 	case j.farEpoch > epoch:
 		// The move that makes this region the owner is on its way here.
 		r.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant is moving; try again"))
@@ -68,14 +68,15 @@ func (r *Router) hesitate(j *job, why *pb.Error, hope bool) {
 	}
 }
 
-// forward sends a write to its owner, or answers here what can be answered without it.
-func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
+// forward sends a write to its owner, or answers here what can be answered without it. If looked is set, the
+// write is known to repeat none that was applied here.
+func (r *Router) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 	request, other := j.GetRequest(), r.region.Other()
 	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
 	switch {
-	case (stale || !linked) && s.Remembers(commit.GetTenant(), commit.GetIdempotencyKey()):
-		r.admit(j, s)
+	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
+		r.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
@@ -91,6 +92,22 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64) {
 			}
 		})
 	}
+}
+
+// lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.
+func (r *Router) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
+	commit, repeat := j.GetRequest().GetCommit(), false
+	r.m.Compute(func() { repeat = s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func() {
+		switch _, now := s.Owner(commit.Tenant); {
+		case j.answered():
+		case now != epoch || !s.Status().Leading:
+			r.advance(j)
+		case repeat:
+			r.admit(j, s)
+		default:
+			r.forward(j, s, epoch, true)
+		}
+	})
 }
 
 func (r *Router) errOwnerUnreachable(request *pb.Request) *pb.Error {

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"iter"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
@@ -12,23 +13,25 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// change is one batch of commands being applied to a shard.
+// change is one batch of commands being applied to a shard. It is made on a worker, so of its shard it may use only
+// the workspace, and what is safe from any goroutine.
 type change struct {
 	source
+	*workspace
 	shard   *Shard
 	batch   keyspace.Batch
-	state   *shardpb.State
 	account *ownership.Account
-	tenants *tenants
 	here    pb.Region
+	leading bool
 
 	// Of the command being applied.
 	unixMs  int64
 	awaited bool // this copy proposed it, so its response is worth building
 
-	restated    bool // the state changed, beyond the ends of the logs
-	interrupted bool // the records were, at some point, unfit to show
-	switched    bool // a re-seed put the other bank in use
+	restated    bool   // the state changed, beyond the ends of the logs
+	interrupted bool   // the records were, at some point, unfit to show
+	switched    bool   // a re-seed put the other bank in use
+	logged      uint64 // bytes, if leading
 	drafts      []*tenant
 	appended    [][]byte
 	results     []result
@@ -40,12 +43,16 @@ type result struct {
 }
 
 func (s *Shard) change(b keyspace.Batch) *change {
-	return &change{source: *s.source(b), shard: s, batch: b, state: s.state, account: s.Account(), tenants: &s.tenants, here: s.region}
+	w := &s.work
+	return &change{
+		source: source{keys: s.bank(w.state), from: b, dictionaries: &s.dictionaries}, workspace: w,
+		shard: s, batch: b, account: w.state.Account, here: s.region, leading: s.behind.Load().leading,
+	}
 }
 
-func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
+func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.change(b)
-	for _, e := range entries {
+	for e := range entries {
 		switch {
 		case e.Restart != nil:
 			c.restart(*e.Restart)
@@ -61,18 +68,25 @@ func (s *Shard) Apply(b keyspace.Batch, entries []replica.Entry) error {
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 	}
-	s.applied = c
-	s.publishAhead(c.restated, c.interrupted)
+	c.finished = c
 	return nil
 }
 
-func (s *Shard) Applied() {
-	c := s.applied
-	s.applied = nil
+func (s *Shard) Applied(b keyspace.Batch) {
+	c := s.work.finished
+	s.work.finished, s.logged = nil, s.logged+c.logged
+	s.adoptState(c.restated)
 	for _, t := range c.drafts {
-		t.behind.Store(t.ahead.Load())
+		t.ahead.Store(t.draft)
 	}
-	s.behind.Store(s.ahead.Load())
+	view := s.publishAhead(c.restated, c.interrupted)
+	s.tenants.show(c.tenants)
+	b.Commit()
+	for _, t := range c.drafts {
+		t.behind.Store(t.draft)
+		t.draft = nil
+	}
+	s.behind.Store(view)
 	if c.switched {
 		s.rebuildSieves()
 	}
@@ -91,7 +105,7 @@ func (c *change) command(data []byte) {
 		return
 	}
 	c.unixMs = command.UnixMs
-	_, c.awaited = c.shard.pending[command.Id]
+	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
 	}
@@ -161,8 +175,6 @@ func (c *change) finish() {
 		}
 		c.tenants.add(t.name, t.ahead.Load(), c.here, -1)
 		c.tenants.add(t.name, t.draft, c.here, 1)
-		t.ahead.Store(t.draft)
-		t.draft = nil
 	}
 	if c.restated {
 		c.storeState()
@@ -186,7 +198,7 @@ func (c *change) edit(name string) *row {
 }
 
 // scratch returns room in which to encode one value for set, which copies it.
-func (c *change) scratch() []byte { return c.shard.scratch[:0] }
+func (c *change) scratch() []byte { return c.room[:0] }
 
 func (c *change) set(key, value []byte)         { c.batch.Set(key, value) }
 func (c *change) delete(key []byte)             { c.batch.Delete(key) }

@@ -74,27 +74,27 @@ func MayRead(request *pb.Request) (bytes int) {
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
 func (c *change) keepUndo(u waitingUndo) {
-	w := &c.shard.waiting
+	w := &c.waiting
 	for w.push(u); w.records > mostWaitingRecords || w.bytes > mostWaitingBytes; {
 		c.storeOldestUndo()
 	}
-	c.shard.unsettled = true
+	c.unsettled = true
 }
 
 // storeUndos must come before anything reads an undo.
 func (c *change) storeUndos() {
-	for len(c.shard.waiting.undos) > 0 {
+	for len(c.waiting.undos) > 0 {
 		c.storeOldestUndo()
 	}
 }
 
 func (c *change) storeOldestUndo() {
-	u := c.shard.waiting.pop()
+	u := c.waiting.pop()
 	undo := &shardpb.Undo{Before: make([][]byte, len(u.before)), LastOrigin: u.lastOrigin, LastOffset: u.lastOffset}
 	for i, stored := range u.before {
 		undo.Before[i] = u.abridge(c.here, stored)
 	}
-	c.add(&c.shard.tails.undo, u.offset, codec.Encode(undo))
+	c.add(&c.tails.undo, u.offset, codec.Encode(undo))
 }
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the copies.
@@ -114,18 +114,18 @@ func (c *change) deliver(term, offset uint64) {
 }
 
 func (c *change) raiseUndoFloor(offset uint64) {
-	c.account.UndoFloor, c.shard.unsettled = offset, true
-	for w := &c.shard.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
+	c.account.UndoFloor, c.unsettled = offset, true
+	for w := &c.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
 		w.pop()
 	}
 }
 
 // Settle implements replica.StateMachine.
 func (s *Shard) Settle(b keyspace.Batch) error {
-	if !s.unsettled {
+	if !s.work.unsettled {
 		return nil
 	}
-	s.unsettled = false
+	s.work.unsettled = false
 	c := s.change(b)
 	c.storeUndos()
 	c.storeRuns()

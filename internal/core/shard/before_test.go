@@ -34,6 +34,7 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 		if err := l.Load(); err != nil {
 			t.Fatal(err)
 		}
+		l.Loaded()
 		if r := l.deleteAll(records); r.Response.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
 			t.Errorf("%v answered %v", l.region, r.Response)
 		}

@@ -22,7 +22,7 @@ func (c *change) append(e *shardpb.Entry) (offset uint64) {
 	raw := codec.Encode(e)
 	offset = c.extend(c.here, e, raw)
 	c.enact(c.here, offset, e)
-	if c.shard.status.Leading {
+	if c.leading {
 		c.appended = append(c.appended, raw)
 	}
 	return offset
@@ -53,12 +53,12 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 		c.restated = true
 	}
 	if origin == c.here {
-		c.add(&c.shard.tails.outbox, log.End, raw)
+		c.add(&c.tails.outbox, log.End, raw)
 	} else {
-		c.add(&c.shard.tails.inbox, log.End, raw)
+		c.add(&c.tails.inbox, log.End, raw)
 	}
-	if c.shard.status.Leading {
-		c.shard.logged += uint64(len(raw))
+	if c.leading {
+		c.logged += uint64(len(raw))
 	}
 	return log.End
 }

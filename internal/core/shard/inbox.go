@@ -22,7 +22,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 	case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
-	c.shard.unsettled = true
+	c.unsettled = true
 	var filed filing
 	wasOpen := a.CutOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations

@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// nameIndex finds tenants by name, from any goroutine and without a lock. Only the loop adds to it. It
+// nameIndex finds tenants by name, from any goroutine and without a lock. Only one goroutine adds to it. It
 // is an open hash table, which costs a miss of the processor's cache where a sync.Map costs five.
 type nameIndex struct {
 	// At most half of the slots are taken, and none is ever emptied. To grow is to replace them all.
@@ -25,11 +25,6 @@ type slot struct {
 }
 
 func (x *nameIndex) hash(name string) uint64 { return max(1, xxh3.HashStringSeed(name, x.seed)) }
-
-func (x *nameIndex) clear() {
-	x.slots.Store(new(make(slots, 8)))
-	x.count = 0
-}
 
 // find returns nil if there is no such tenant.
 func (x *nameIndex) find(name string) *tenant {
@@ -58,7 +53,7 @@ func (x *nameIndex) put(t *tenant) {
 	all.put(x.hash(t.name), t)
 }
 
-// each yields the tenants in no useful order. It runs on the loop.
+// each yields the tenants in no useful order. It is for the goroutine that adds.
 func (x *nameIndex) each() iter.Seq[*tenant] {
 	return func(yield func(*tenant) bool) {
 		all := *x.slots.Load()

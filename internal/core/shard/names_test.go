@@ -10,8 +10,7 @@ import (
 
 func TestATenantIsFoundWhileTheIndexGrows(t *testing.T) {
 	const tenants = 20_000
-	var x nameIndex
-	x.clear()
+	x := newTenants(0)
 	var added atomic.Int64
 	var readers sync.WaitGroup
 	for range 2 {

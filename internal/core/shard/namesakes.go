@@ -22,7 +22,7 @@ func replayKey(item *shardpb.Item) string {
 }
 
 func (c *change) findNamesakes(h keyHash) (names [][]byte) {
-	if !c.shard.filed.mayHold(0, h) {
+	if !c.filed.mayHold(0, h) {
 		return nil
 	}
 	var namesakes shardpb.Namesakes
@@ -32,7 +32,7 @@ func (c *change) findNamesakes(h keyHash) (names [][]byte) {
 
 func (c *change) addNamesake(h keyHash, name []byte) {
 	c.set(c.namesakes(h), codec.Encode(&shardpb.Namesakes{Items: append(c.findNamesakes(h), name)}))
-	c.shard.filed.add(0, h)
+	c.filed.add(0, h)
 }
 
 // siftNamesakes takes what follows the table in a key.

@@ -35,8 +35,6 @@ func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
 
 // currentDictionary returns nil if the shard has none, or cannot read it. Documents then stay plain.
 func (s *Shard) currentDictionary() *packing.Dictionary {
-	s.open.RLock()
-	defer s.open.RUnlock()
 	v := s.behind.Load()
 	if !v.ready {
 		return nil

@@ -92,8 +92,6 @@ type reading struct {
 func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, read) }
 
 func (r *reading) look(s *Shard, read func(*reading)) bool {
-	s.open.RLock()
-	defer s.open.RUnlock()
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
 	if !r.view.ready {

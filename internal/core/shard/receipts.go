@@ -51,12 +51,21 @@ func spareKey(key string, fingerprint uint64) string {
 	return fmt.Sprintf("%s\x00%x", key, fingerprint)
 }
 
-// Remembers reports whether a write with this idempotency key has been applied here.
-func (s *Shard) Remembers(tenant, key string) bool {
-	return s.findReceipt(s.source(s.group.Store()), tenant, key) != nil
+// MayRemember reports false if no write with this idempotency key has been applied here. It reads only memory.
+func (s *Shard) MayRemember(tenant, key string) bool {
+	for range s.receipts.generationsWith(hashKey(tenant, key), s.state.ReceiptGeneration) {
+		return key != ""
+	}
+	return false
 }
 
-// findReceipt asks the store for every generation, since only the loop may use the Bloom filter.
+// Remembers reports whether a write with this idempotency key has been applied here. It blocks, and is safe from any goroutine.
+func (s *Shard) Remembers(tenant, key string) (found bool) {
+	s.look(func(r *reading) { found = r.findReceipt(tenant, key) != nil })
+	return found
+}
+
+// findReceipt asks the store for every generation, since a reader has no Bloom filter.
 func (r *reading) findReceipt(tenant, key string) *receipt {
 	h, newest := hashKey(tenant, key), r.shard.ahead.Load().receiptGeneration
 	for back := range min(newest+1, liveGenerations) {
@@ -68,29 +77,24 @@ func (r *reading) findReceipt(tenant, key string) *receipt {
 }
 
 func (c *change) findReceipt(tenant, key string) *receipt {
-	return c.shard.findReceipt(&c.source, tenant, key)
-}
-
-func (s *Shard) findReceipt(in *source, tenant, key string) *receipt {
 	if key == "" {
 		return nil
 	}
 	h := hashKey(tenant, key)
-	for generation := range s.mayHoldReceipt(h) {
-		if r := parseReceipt(in.get(in.receipt(generation, h))); r != nil {
+	for generation := range c.sieve.generationsWith(h, c.state.ReceiptGeneration) {
+		if r := parseReceipt(c.get(c.receipt(generation, h))); r != nil {
 			return r
 		}
 	}
 	return nil
 }
 
-// mayHoldReceipt yields the generations that are worth looking in, newest first. Nearly every key is
+// generationsWith yields the generations that are worth looking in, newest first. Nearly every key is
 // new, and then there are none.
-func (s *Shard) mayHoldReceipt(h keyHash) func(yield func(uint32) bool) {
+func (s *sieve) generationsWith(h keyHash, newest uint32) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
-		newest := s.state.ReceiptGeneration
 		for back := range min(newest+1, liveGenerations) {
-			if s.sieve.mayHold(newest-back, h) && !yield(newest-back) {
+			if s.mayHold(newest-back, h) && !yield(newest-back) {
 				return
 			}
 		}
@@ -100,12 +104,12 @@ func (s *Shard) mayHoldReceipt(h keyHash) func(yield func(uint32) bool) {
 func (c *change) keepReceipt(tenant, key string, r receipt) {
 	h := hashKey(tenant, key)
 	c.set(c.receipt(c.state.ReceiptGeneration, h), r.appendTo(c.scratch()))
-	c.shard.sieve.add(c.state.ReceiptGeneration, h)
+	c.sieve.add(c.state.ReceiptGeneration, h)
 }
 
 func (c *change) dropReceipt(tenant, key string) {
 	h := hashKey(tenant, key)
-	for generation := range c.shard.mayHoldReceipt(h) {
+	for generation := range c.sieve.generationsWith(h, c.state.ReceiptGeneration) {
 		c.delete(c.receipt(generation, h))
 	}
 }
@@ -117,6 +121,6 @@ func (c *change) nextGeneration() {
 	if newest := c.state.ReceiptGeneration; newest >= liveGenerations {
 		oldest := newest - liveGenerations + 1
 		c.deleteRange(c.start(tableReceipts, 0), c.receipt(oldest, keyHash{}))
-		c.shard.sieve.dropBefore(oldest)
+		c.sieve.dropBefore(oldest)
 	}
 }

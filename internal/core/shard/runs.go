@@ -147,7 +147,7 @@ func (c *change) storeRun(t *tail) {
 
 // storeRuns must come before a change reads a series, or drops from one.
 func (c *change) storeRuns() {
-	t := &c.shard.tails
+	t := &c.tails
 	c.storeRun(&t.outbox)
 	c.storeRun(&t.inbox)
 	c.storeRun(&t.undo)

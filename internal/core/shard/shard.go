@@ -2,10 +2,8 @@ package shard
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -18,6 +16,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// proposalBits is how much of a proposal's ID counts, and wraps around. Far fewer proposals are ever pending.
+const proposalBits = 24
+
 // Shard is one copy of a shard. Its methods run on the loop unless they say otherwise.
 type Shard struct {
 	ID uint32
@@ -28,34 +29,29 @@ type Shard struct {
 	group    *replica.Group
 	observer Observer
 	region   pb.Region
+	prefix   []byte
 	keys     keys // of the bank in use
 
-	status  replica.Status
-	state   *shardpb.State
-	tenants tenants
-	tails   tails
-	applied *change // between Apply and Applied
-	scratch [2 << 10]byte
+	// The state, the tenants and the Bloom filter are the workspace's, as of the last batch that was committed.
+	status   replica.Status
+	state    *shardpb.State
+	tenants  shownTenants
+	receipts *sieve
+	work     workspace
 
-	waiting   waiting
-	unsettled bool              // the store lacks some undo, or the floor
-	delivery  *shardpb.Delivery // for the next proposal
-
-	sieve  *sieve // of receipts
-	filed  *sieve // of namesakes
-	logged uint64 // bytes, since it last proposed a tick
+	delivery *shardpb.Delivery // for the next proposal
+	logged   uint64            // bytes, since it last proposed a tick
 
 	dictionaries dictionaries
 	trainer      trainer
 
 	pending      map[uint64]func(Result)
+	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
 	lastProposal uint64
 
 	// As with a tenant's rows, the store is always between these two views.
 	behind, ahead atomic.Pointer[view]
-	// open is held by readers off the loop, so that the store outlives them.
-	open     sync.RWMutex
-	requests atomic.Uint64
+	requests      atomic.Uint64
 }
 
 // Observer follows a node's shards, on the loop.
@@ -87,13 +83,13 @@ type Result struct {
 func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library) *Shard {
 	s := &Shard{
 		ID: uint32(group.ID()), m: m, group: group, observer: observer,
-		region: m.Self().Site.Region(), keys: keys{prefix: group.ID().Prefix()},
-		pending: map[uint64]func(Result){}, lastProposal: m.Random() >> 1,
+		region: m.Self().Site.Region(), prefix: group.ID().Prefix(),
+		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
+	s.dictionaries.library, s.receipts = library, &sieve{partial: true}
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
-	s.selectBank()
-	s.dictionaries.library, s.tenants.seed = library, m.Self().Life
-	s.tenants.clear()
+	s.keys = s.bank(s.state)
+	s.tenants.show(newTenants(m.Self().Life))
 	s.ahead.Store(&view{})
 	s.publish()
 	return s
@@ -126,7 +122,11 @@ func (s *Shard) Requests() uint64 { return s.requests.Load() }
 // Owner returns the region that may write a tenant, or create it, and the tenant's epoch, which is
 // zero if it does not exist.
 func (s *Shard) Owner(tenant string) (pb.Region, uint64) {
-	return s.tenants.authority(tenant).owner, s.tenants.current(tenant).epoch
+	t := s.tenants.row(tenant)
+	if !t.exists() {
+		return s.tenants.row(unborn).owner, 0
+	}
+	return t.owner, t.epoch
 }
 
 // Propose replicates a command and calls done once with what came of it.
@@ -136,7 +136,7 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) { s.propose(c, ni
 func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.requests.Add(1)
 	s.lastProposal++
-	c.Id, c.UnixMs = s.lastProposal, s.m.Wall().UnixMilli()
+	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), s.m.Wall().UnixMilli()
 	c.Delivery, s.delivery = s.delivery, nil
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
@@ -150,40 +150,11 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
-// Load implements replica.StateMachine, as do the methods below.
-func (s *Shard) Load() error {
-	src := s.source(s.group.Store())
-	s.state, s.waiting, s.unsettled = &shardpb.State{}, waiting{}, false
-	if !src.load(s.keys.stateKey(), s.state) {
-		s.state.Account = ownership.NewAccount(s.region)
-	}
-	src.keys = s.selectBank()
-	for _, origin := range []pb.Region{pb.East, pb.West} {
-		log := s.Account().Log(origin)
-		log.End = src.end(s.keys.log(origin), log.End)
-	}
-	s.tenants.reload(src, s.ID, s.region)
-	s.rebuildSieves()
-	s.publish()
-	if src.err != nil {
-		return fmt.Errorf("loading shard %d: %w", s.ID, src.err)
-	}
-	return nil
-}
-
-// selectBank points the shard at the bank that its state names, and returns that bank's keys.
-func (s *Shard) selectBank() keys {
-	if s.keys.bank = 0; s.state.SecondBank {
-		s.keys.bank = secondBank
-	}
-	s.tails = tails{outbox: tail{series: s.keys.log(s.region)}, inbox: tail{series: s.keys.log(s.region.Other())}, undo: tail{series: s.keys.undos()}}
-	return s.keys
-}
-
 func (s *Shard) source(from keyspace.Reader) *source {
 	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
 }
 
+// Changed implements replica.StateMachine.
 func (s *Shard) Changed(status replica.Status) {
 	was := s.status
 	s.status = status
@@ -195,12 +166,11 @@ func (s *Shard) Changed(status replica.Status) {
 	s.observer.Changed(s)
 }
 
+// Close does not wait for readers. One that is under way finds an interruption in the view, and discards what it read.
 func (s *Shard) Close() {
 	s.Changed(replica.Status{})
 	s.observer.Closed(s)
-	s.open.Lock()
-	defer s.open.Unlock()
-	s.tenants.clear()
+	s.tenants.show(newTenants(0))
 }
 
 func (s *Shard) abandonProposals() {

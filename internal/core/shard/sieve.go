@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 )
 
 const (
@@ -16,7 +17,9 @@ const (
 
 // sieve knows, in two to four bytes of memory each, which idempotency keys a table certainly does not have.
 // It only ever spares a lookup that would have found nothing, so copies may differ in what it lets through.
+// Its methods are safe from any goroutine.
 type sieve struct {
+	mu      sync.Mutex
 	partial bool // it lacks keys that were stored before it was made
 	filters []*filter
 }
@@ -39,6 +42,8 @@ func (f *filter) place(h keyHash) (word *uint64, bits uint64) {
 }
 
 func (s *sieve) mayHold(generation uint32, h keyHash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.partial || slices.ContainsFunc(s.filters, func(f *filter) bool {
 		if f.generation != generation {
 			return false
@@ -49,6 +54,8 @@ func (s *sieve) mayHold(generation uint32, h keyHash) bool {
 }
 
 func (s *sieve) add(generation uint32, h keyHash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	n := len(s.filters)
 	if n == 0 || s.filters[n-1].generation != generation || s.filters[n-1].keys >= keysPerWord*len(s.filters[n-1].words) {
 		s.filters = append(s.filters, &filter{generation: generation, words: make([]uint64, s.nextWords(generation))})
@@ -81,15 +88,20 @@ func (s *sieve) addKey(key []byte) {
 }
 
 func (s *sieve) complete(stored *sieve) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.filters, s.partial = append(stored.filters, s.filters...), false
 }
 
 func (s *sieve) dropBefore(generation uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return f.generation < generation })
 }
 
 func (s *Shard) rebuildSieves() {
-	s.sieve, s.filed = s.sift(tableReceipts, (*sieve).addKey), s.sift(tableNamesakes, siftNamesakes)
+	s.receipts = s.sift(tableReceipts, (*sieve).addKey)
+	s.work.sieve, s.work.filed = s.receipts, s.sift(tableNamesakes, siftNamesakes)
 }
 
 // sift makes a sieve of a table, off the loop. Until that is done, it lets every key through.

@@ -71,14 +71,12 @@ func (c *change) switchBank() {
 	c.deleteRange(c.span())
 	state := c.state
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
-	c.keys, c.switched, c.drafts = c.shard.selectBank(), true, nil
-	c.tenants.reload(&c.source, c.shard.ID, c.here)
+	c.switched, c.drafts = true, nil
+	c.openBank()
 
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, c.account.SalvagedAt = 0, 0, 0
 	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
-	// These let every key through, until Applied has them rebuilt from the store.
-	c.shard.sieve, c.shard.filed = &sieve{partial: true}, &sieve{partial: true}
 }
 
 // adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new

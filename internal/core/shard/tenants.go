@@ -73,6 +73,35 @@ type tenants struct {
 	census
 }
 
+func newTenants(seed uint64) *tenants {
+	ts := &tenants{nameIndex: nameIndex{seed: seed}}
+	ts.slots.Store(new(make(slots, 8)))
+	return ts
+}
+
+// shownTenants is the tenants as the loop and the readers see them. A tenant that the batch under way
+// has added is in the index already, with a row that says that it does not exist.
+type shownTenants struct {
+	index atomic.Pointer[tenants]
+	census
+}
+
+func (s *shownTenants) show(ts *tenants) {
+	if s.census = ts.census; s.index.Load() != ts {
+		s.index.Store(ts)
+	}
+}
+
+// find returns nil if there is no such tenant. Safe from any goroutine, as is row.
+func (s *shownTenants) find(name string) *tenant { return s.index.Load().find(name) }
+
+func (s *shownTenants) row(name string) *row {
+	if t := s.find(name); t != nil {
+		return t.behind.Load()
+	}
+	return absent
+}
+
 // census counts a shard's tenants.
 type census struct{ all, owned, away int }
 
@@ -97,7 +126,7 @@ func (ts *tenants) insert(name string, r *row) *tenant {
 	return t
 }
 
-// current returns a tenant's row as the loop sees it, which must not be changed.
+// current returns a tenant's row as the batch under way sees it, which must not be changed.
 func (ts *tenants) current(name string) *row {
 	switch t := ts.find(name); {
 	case t == nil:
@@ -128,10 +157,8 @@ func (ts *tenants) names() (names []string) {
 	return names
 }
 
-// reload replaces what is in memory with what is stored.
-func (ts *tenants) reload(src *source, shard uint32, here pb.Region) {
-	ts.clear()
-	ts.census = census{}
+// load reads the tenants that are stored.
+func (ts *tenants) load(src *source, shard uint32, here pb.Region) {
 	start, end := src.table(tableTenants)
 	src.scan(start, end, func(key, value []byte) bool {
 		t := ts.insert(string(src.rest(key)), parseRow(value))

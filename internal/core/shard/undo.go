@@ -144,7 +144,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 
 // close stores the run that was being gone through. It has grown, and may now make several.
 func (u *unwinding) close() {
-	t := &u.c.shard.tails.outbox
+	t := &u.c.tails.outbox
 	first := max(u.outbox.first, u.c.account.Outbox.Trimmed+1)
 	for i, raw := range u.outbox.from(first) {
 		u.c.add(t, first+uint64(i), raw)

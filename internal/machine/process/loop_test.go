@@ -3,7 +3,6 @@ package process
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,19 +120,6 @@ func TestDoneWaitsForWork(t *testing.T) {
 	})
 	if !<-seen {
 		t.Error("done ran while the work was still under way")
-	}
-}
-
-func TestEachCallsEveryIndexOnce(t *testing.T) {
-	p := start(t, "east-0", machine.East)
-	for _, n := range []int{0, 1, 2, 1000} {
-		calls := make([]atomic.Int32, n)
-		p.Call(func() { p.Each(n, func(i int) { calls[i].Add(1) }) })
-		for i := range calls {
-			if got := calls[i].Load(); got != 1 {
-				t.Fatalf("Each(%d) called index %d %d times", n, i, got)
-			}
-		}
 	}
 }
 

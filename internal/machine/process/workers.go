@@ -1,7 +1,6 @@
 package process
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -27,23 +26,7 @@ func (w *workers) Go(work, done func()) {
 	})
 }
 
-func (w *workers) Each(n int, f func(int)) {
-	var taken atomic.Int64
-	var unfinished sync.WaitGroup
-	unfinished.Add(n)
-	help := func() {
-		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {
-			f(i)
-			unfinished.Done()
-		}
-	}
-	// The caller works too, and waits for calls, not for helpers: one that gets no core delays nobody.
-	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
-		w.start(help)
-	}
-	help()
-	unfinished.Wait()
-}
+func (w *workers) Compute(work, done func()) { w.Go(work, done) }
 
 func (w *workers) start(job func()) {
 	w.all.Add(1)

@@ -14,6 +14,8 @@ type Machine struct {
 	Failure error
 	// Slowness is the longest that work off the loop takes, such as an fsync.
 	Slowness time.Duration
+	// ComputeTime is the same for work that mostly reads memory, such as applying entries.
+	ComputeTime time.Duration
 	// TimerLag is how long after Resume the timers run that fell due in the pause. Messages then come first.
 	TimerLag time.Duration
 	// WallError is how far the calendar is wrong, on top of the error that every life starts with.
@@ -31,7 +33,12 @@ type Machine struct {
 	dead     bool
 	paused   bool
 	held     []func()
+
+	executing, working bool // an event of its own; one that is off the loop
 }
+
+// UsualComputeTime is the ComputeTime that a machine starts with.
+const UsualComputeTime = 50 * time.Microsecond
 
 type connection struct {
 	to   *Machine
@@ -48,13 +55,14 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		old.Kill()
 	}
 	m := &Machine{
-		Slowness: time.Millisecond,
-		world:    w,
-		self:     machine.Sender{Peer: at, Name: name, Life: w.Rand.Uint64() | 1},
-		origin:   machine.Instant(w.Between(time.Hour, 1000*time.Hour)),
-		rate:     1 + drift,
-		handlers: map[machine.Topic]func(machine.Sender, []byte){},
-		arrivals: map[connection]time.Duration{},
+		Slowness:    time.Millisecond,
+		ComputeTime: UsualComputeTime,
+		world:       w,
+		self:        machine.Sender{Peer: at, Name: name, Life: w.Rand.Uint64() | 1},
+		origin:      machine.Instant(w.Between(time.Hour, 1000*time.Hour)),
+		rate:        1 + drift,
+		handlers:    map[machine.Topic]func(machine.Sender, []byte){},
+		arrivals:    map[connection]time.Duration{},
 	}
 	m.log = w.Log().With("node", name)
 	w.machines[at] = m
@@ -98,7 +106,9 @@ func (m *Machine) run(f func()) {
 }
 
 func (m *Machine) execute(f func()) {
+	m.executing = true
 	defer func() {
+		m.executing = false
 		if m.Failure != nil {
 			if r := recover(); r != nil && r != (failed{}) {
 				panic(r)
@@ -162,18 +172,22 @@ func (m *Machine) Soon(f func()) { m.schedule(0, f) }
 func (m *Machine) Post(f func()) { m.schedule(0, f) }
 
 // Go lets time pass before the work and after it, so that a crash can fall on either side.
-func (m *Machine) Go(work, done func()) {
-	m.schedule(m.world.Between(0, m.Slowness), func() {
+func (m *Machine) Go(work, done func()) { m.offLoop(m.Slowness, work, 200*time.Microsecond, done) }
+
+// Compute lets most of its time pass after the work, while the loop must not yet see what that did.
+func (m *Machine) Compute(work, done func()) { m.offLoop(0, work, m.ComputeTime, done) }
+
+func (m *Machine) offLoop(before time.Duration, work func(), after time.Duration, done func()) {
+	m.schedule(m.world.Between(0, before), func() {
+		m.working = true
 		work()
-		m.schedule(m.world.Between(0, 200*time.Microsecond), done)
+		m.working = false
+		m.schedule(m.world.Between(0, after), done)
 	})
 }
 
-func (m *Machine) Each(n int, f func(int)) {
-	for i := range n {
-		f(i)
-	}
-}
+// OnLoop reports whether what runs now is this machine's loop, and not one of its workers or a caller.
+func (m *Machine) OnLoop() bool { return m.executing && !m.working }
 
 func (m *Machine) Fail(err error) {
 	m.Failure = err

@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// workspace is what loading, applying and settling keep from one batch to the next. They run on a worker, so the loop
+// may touch it only in Loaded and Applied. At other times the loop has a copy of the state, which matches the store.
+type workspace struct {
+	state   *shardpb.State
+	tenants *tenants
+	tails   tails
+	room    [2 << 10]byte // see scratch
+
+	waiting   waiting
+	unsettled bool // the store lacks some undo, or the floor
+
+	sieve *sieve // of receipts
+	filed *sieve // of namesakes
+
+	finished *change // between Apply and Applied
+}
+
+// Load implements replica.StateMachine, as does Loaded.
+func (s *Shard) Load() error {
+	s.work = workspace{state: &shardpb.State{}}
+	c := s.change(keyspace.Batch{})
+	c.from = s.group.Store()
+	if !c.load(c.stateKey(), c.state) {
+		c.state.Account = ownership.NewAccount(s.region)
+	}
+	c.openBank()
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		log := c.state.Account.Log(origin)
+		log.End = c.end(c.log(origin), log.End)
+	}
+	if c.err != nil {
+		return fmt.Errorf("loading shard %d: %w", s.ID, c.err)
+	}
+	return nil
+}
+
+func (s *Shard) Loaded() {
+	s.adoptState(true)
+	s.tenants.show(s.work.tenants)
+	s.rebuildSieves()
+	s.publish()
+}
+
+// adoptState brings the loop's copy of the state up to date. That happens thousands of times a second, so unless
+// the batch restated it, only what changes with every write is copied.
+func (s *Shard) adoptState(restated bool) {
+	from := s.work.state
+	if restated {
+		s.state, s.keys = from.CloneVT(), s.bank(from)
+		return
+	}
+	a := s.state.Account
+	a.Outbox.End, a.Inbox.End, a.UndoFloor = from.Account.Outbox.End, from.Account.Inbox.End, from.Account.UndoFloor
+	s.state.OwedBytes = from.OwedBytes
+	if testing.Testing() && !proto.Equal(s.state, from) {
+		panic(fmt.Sprintf("a command changed the state and did not set restated:\n%v\n%v", s.state, from))
+	}
+}
+
+// bank returns the keys of the bank that a state names. Safe from any goroutine.
+func (s *Shard) bank(state *shardpb.State) keys {
+	k := keys{prefix: s.prefix}
+	if state.SecondBank {
+		k.bank = secondBank
+	}
+	return k
+}
+
+// openBank turns to the bank that the state names, and reads its tenants. The Bloom filters let every key through
+// until the loop has had them rebuilt.
+func (c *change) openBank() {
+	c.keys = c.shard.bank(c.state)
+	c.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
+	c.sieve, c.filed = &sieve{partial: true}, &sieve{partial: true}
+	c.tenants = newTenants(c.shard.m.Self().Life)
+	c.tenants.load(&c.source, c.shard.ID, c.here)
+}
