@@ -58,6 +58,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [A share of each round](a-share-of-each-round.md): catching up with no pace and no deadline
 - [Draining a backlog](draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk
 - [What a write overwrote](what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them
+- [Counting a tenant's size](counting-a-tenants-size.md): quotas, and why every write reads what it replaces after all
 - [The stale return](the-stale-return.md): a deadline of its own, and an undo that does less
 - [A busy tenant, and a slow load](a-busy-tenant.md): two limits that looked like the machines' and were our own
 - [The client](client-and-packets.md): few packets, and no timer for each call

@@ -1,5 +1,7 @@
 # What a write overwrote
 
+*Partly superseded on 2027-01-05: the third way below was given up, since [quotas](counting-a-tenants-size.md) need every write to read what it replaces.*
+
 **The problem.** A stranded write must be undone, and the ledger must show what it replaced. So every write read its old
 record, on three copies, and stored it until the other region had the write. Those *before-images* were half of what a cut adds
 to the disk, and reading them was the largest cost of applying a write: in one profile, 25 of the 47 s spent applying, a bulk load included.
