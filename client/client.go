@@ -13,9 +13,9 @@
 // # Reading your writes
 //
 // The client remembers the token of its latest write to each tenant, and its reads wait for it in
-// whichever region serves them. If a failover cut that write off, the next read of the tenant fails
-// with [ErrStranded] or [ErrLost]; later reads show the tenant as it now is. To read another
-// program's write, pass its token with [After].
+// whichever region serves them. If a failover or lost disks cut a write off, the next read of the tenant
+// fails with [ErrStranded] or [ErrLost]. Later reads wait for what survived, and report likewise if
+// some of that is cut off in its turn. To read another program's write, pass its token with [After].
 //
 // # Regions
 //

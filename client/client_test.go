@@ -195,6 +195,70 @@ func TestReadsCarryTokensAndTellOfStrandedOnes(t *testing.T) {
 	get(nil, "new epoch")
 }
 
+// Whichever write has the higher seq, the one before the old disks does not vouch for the one after them, nor the reverse.
+func TestTokensOfOneEpochAreKeptApartAcrossOldDisks(t *testing.T) {
+	for _, seq := range []uint64{5, 10, 15} {
+		saves := make(chan *pb.Response, 2)
+		east := stage(t, echo)
+		c := connect(t, east, nil)
+		for _, a := range east {
+			a.play(func(r *pb.Request) *pb.Response {
+				switch {
+				case r.GetCommit() != nil:
+					return <-saves
+				case r.GetGet().After == "lost":
+					return refusing(pb.Code_CODE_LOST)(r)
+				}
+				return echo(r)
+			})
+		}
+		for span, response := range []*pb.Response{saved("lost", 1, 10), saved("new", 1, seq)} {
+			response.GetCommit().Span = uint64(span)
+			saves <- response
+			if _, err := c.Put(t.Context(), "acme", "k", []byte("1")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := c.Get(t.Context(), "acme", "k"); !errors.Is(err, client.ErrLost) {
+			t.Errorf("with a new seq of %d, the first read gave %v", seq, err)
+		}
+		seen(east...)
+		_, err := c.Get(t.Context(), "acme", "k")
+		if reads := seen(east...); err != nil || len(reads) != 1 || reads[0].GetGet().After != "new" {
+			t.Errorf("with a new seq of %d, the second read was %v, and gave %v", seq, reads, err)
+		}
+	}
+}
+
+// The lost token also stood for the client's earlier writes, which a replica that lags may still lack.
+func TestReadsAfterALostWriteStillWaitForWhatOutlivedIt(t *testing.T) {
+	var cutOff atomic.Pointer[map[string]string]
+	cutOff.Store(&map[string]string{"token": "outlived"})
+	east := stage(t, func(r *pb.Request) *pb.Response {
+		if instead, gone := (*cutOff.Load())[r.GetGet().GetAfter()]; gone {
+			return (&pb.Error{Code: pb.Code_CODE_LOST, Token: instead, Epoch: 1}).Response()
+		}
+		return echo(r)
+	})
+	c := connect(t, east, nil)
+	if _, err := c.Put(t.Context(), "acme", "k", []byte("1")); err != nil {
+		t.Fatal(err)
+	}
+	get := func(want error, wantToken string) {
+		t.Helper()
+		seen(east...)
+		_, err := c.Get(t.Context(), "acme", "k")
+		if reads := seen(east...); !errors.Is(err, want) || !slices.ContainsFunc(reads, func(r *pb.Request) bool { return r.GetGet().After == wantToken }) {
+			t.Errorf("got %v after %v, want %v after %q", err, reads, want, wantToken)
+		}
+	}
+	get(client.ErrLost, "token")
+	get(nil, "outlived")
+	cutOff.Store(&map[string]string{"outlived": "outlived that"})
+	get(client.ErrLost, "outlived") // it may stand for writes of this client's
+	get(nil, "outlived that")
+}
+
 func TestBadTokenIsRefusedAndNotApplied(t *testing.T) {
 	east := stage(t, echo)
 	c := open(t, client.Config{East: []string{east[0].address}, Token: "a guess"})

@@ -35,7 +35,7 @@ func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, option
 		return nil, err
 	}
 	saved := response.GetCommit()
-	c.tokens.remember(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), seq: saved.GetSeq()})
+	c.tokens.remember(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), span: saved.GetSpan(), seq: saved.GetSeq()})
 	return saved, nil
 }
 

@@ -94,8 +94,17 @@ func (c *Client) Takeovers(ctx context.Context) ([]*pb.Takeover, error) {
 
 // Losses returns the times at which acknowledged writes may have been lost, cleared ones included.
 func (c *Client) Losses(ctx context.Context) ([]*pb.Loss, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}})
-	return response.GetListLosses().GetItems(), err
+	var losses []*pb.Loss
+	for loss, err := range pages(func(cursor string) ([]*pb.Loss, string, error) {
+		response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: cursor}}})
+		return response.GetListLosses().GetItems(), response.GetListLosses().GetNext(), err
+	}) {
+		if err != nil {
+			return nil, err
+		}
+		losses = append(losses, loss)
+	}
+	return losses, nil
 }
 
 // ClearLosses ends the alarm for these losses, in both regions. They stay in the list. It is safe to repeat.

@@ -9,18 +9,24 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// tokens remembers this client's latest write to each tenant under each epoch.
+// tokens remembers, for each tenant, enough tokens to stand for all of this client's writes.
 //
-// Within an epoch a later write vouches for the earlier ones. Across epochs it does not, since a
-// takeover may have stranded them, so an older epoch's token is kept until a read has asked about it.
+// Numbers alone cannot say which token to keep. A takeover strands seq 10 of one epoch and goes on in the next, and a
+// region that returns on old disks loses seq 10 and gives out seq 5 in the same epoch. So a token is dropped only on a
+// node's word: for a later one of the same epoch and span, or once a read has asked what became of it.
 type tokens struct {
 	mu      sync.RWMutex
-	written map[string][]write // by rising epoch; a slice is never changed once stored
+	written map[string][]write // by rising epoch and seq; a slice is never changed once stored
 }
 
 type write struct {
-	token      string
-	epoch, seq uint64
+	token            string
+	epoch, span, seq uint64
+}
+
+// standsFor reports whether w survives only if the other write does, and then comes no earlier.
+func (w write) standsFor(other write) bool {
+	return w.epoch == other.epoch && w.span == other.span && w.seq >= other.seq
 }
 
 func (t *tokens) of(tenant string) []write {
@@ -32,24 +38,30 @@ func (t *tokens) of(tenant string) []write {
 func (t *tokens) remember(tenant string, w write) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	writes := slices.Clone(t.written[tenant])
-	i, found := slices.BinarySearchFunc(writes, w.epoch, func(w write, epoch uint64) int { return cmp.Compare(w.epoch, epoch) })
-	switch {
-	case !found:
-		writes = slices.Insert(writes, i, w)
-	case writes[i].seq < w.seq:
-		writes[i] = w
+	t.add(tenant, w)
+}
+
+func (t *tokens) add(tenant string, w write) {
+	if slices.ContainsFunc(t.written[tenant], func(kept write) bool { return kept.standsFor(w) }) {
+		return
 	}
+	writes := append(slices.DeleteFunc(slices.Clone(t.written[tenant]), w.standsFor), w)
+	slices.SortFunc(writes, func(a, b write) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.seq, b.seq)) })
 	if t.written == nil {
 		t.written = map[string][]write{}
 	}
 	t.written[tenant] = writes
 }
 
-func (t *tokens) forget(tenant string, w write) {
+// forget drops a token. If a refusal says that its write was cut off, the token also stood for earlier writes that were
+// not, which a replica that lags may still lack. So the refusal's own token, of what has survived, takes its place.
+func (t *tokens) forget(tenant string, w write, refusal *pb.Error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.written[tenant] = slices.DeleteFunc(slices.Clone(t.written[tenant]), func(kept write) bool { return kept == w })
+	if refusal.GetToken() != "" {
+		t.add(tenant, write{token: refusal.Token, epoch: refusal.Epoch, seq: refusal.Seq})
+	}
 }
 
 // read makes a read at or after the caller's token if there is one, and otherwise after all of this
@@ -62,16 +74,16 @@ func (c *Client) read(ctx context.Context, tenant, after string, request func(af
 	latest := writes[len(writes)-1]
 	result, err := c.do(ctx, Call{Request: request(latest.token)})
 	if cutOff(err) {
-		c.tokens.forget(tenant, latest)
+		c.tokens.forget(tenant, latest, result.Err)
 	}
 	if !served(err) {
 		return nil, err
 	}
-	// That region has the latest epoch, so it knows what became of the earlier ones.
+	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
 	for _, earlier := range writes[:len(writes)-1] {
 		_, fate := c.do(ctx, Call{Request: request(earlier.token), Prefer: result.Region, Pinned: true})
 		if served(fate) || cutOff(fate) {
-			c.tokens.forget(tenant, earlier)
+			c.tokens.forget(tenant, earlier, nil)
 		}
 		if !served(fate) {
 			return nil, fate

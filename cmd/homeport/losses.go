@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ func lossesCommand() *cobra.Command {
 		Long: `A shard lists a possible loss when it finds that its disks were old or empty (reseed), and when most of
 its replicas restart on disks that cannot be proved current, as after a power loss (restart). Only the
 clients can say what a window held. Each raises an alarm until it is cleared; docs/runbooks/possible-loss.md
-says what to check first.`,
+says what to check first. With --json, each row names all the tenants that may be affected.`,
 		Example: "  homeport losses\n  homeport losses --all",
 		Args:    cobra.NoArgs,
 	}
@@ -23,14 +24,23 @@ says what to check first.`,
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {
 		losses, err := s.client.Losses(s.ctx)
-		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID")
+		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "TENANTS", "CLEARED BY", "ID")
 		for _, loss := range losses {
 			if w := loss.Window; *all || !loss.Cleared {
-				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy, loss.Id)
+				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, someNames(loss.Tenants), loss.ClearedBy, loss.Id)
 			}
 		}
 		return table.end("No possible loss awaits an operator.", err)
 	})
+}
+
+// someNames keeps a list that may have thousands of names to one cell of a table.
+func someNames(names []string) string {
+	const shown = 3
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
 }
 
 // edge shows one end of a loss window.

@@ -220,3 +220,21 @@ func TestALogsReaderIsToldThatAReseedRewoundIt(t *testing.T) {
 		c.expect(pb.Code_CODE_LOST, region, readLog(page.End, page.Mark))
 	}
 }
+
+func TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	c.cut()
+	kept := c.must(east, put("acme", "a", "1", "")).GetCommit()
+	c.Run(time.Second)
+	old := c.disks(east)
+	lost := c.must(east, put("acme", "a", "2", "")).GetCommit()
+	c.restartWith(east, old)
+	c.heal()
+	c.converge()
+	equal(c, "the token of what outlived it", c.expect(pb.Code_CODE_LOST, west, get("acme", "a", lost.Token)).GetError().Token, kept.Token)
+	next := c.must(east, put("acme", "a", "3", "")).GetCommit()
+	equal(c, "the epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{lost.Epoch, lost.Seq})
+	equal(c, "the span of the lost write", lost.Span, kept.Span)
+	equal(c, "that the next write has that span", next.Span == lost.Span, false)
+}

@@ -212,3 +212,95 @@ func TestNoLossWindowEndsBeforeItBegins(t *testing.T) {
 		})
 	}
 }
+
+func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	old, lostAt := c.loseAWrite()
+	c.restartWith(east, old)
+	c.heal()
+	c.reportsLoss(lostAt)
+	first := c.losses(east)
+	const harmless = 20
+	for range harmless {
+		c.restartWith(east, c.disks(east))
+		c.converge()
+	}
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the losses of two shards that are open", c.status(region).LossesOpen, 2*(1+harmless))
+		for _, loss := range first {
+			equal(c, "that it is listed", slices.ContainsFunc(c.losses(region), func(l *pb.Loss) bool { return l.Id == loss.Id }), true)
+		}
+	}
+}
+
+// named returns the tenants that a region's open losses of a log name.
+func (c *cluster) named(region pb.Region, log string) (tenants []string) {
+	for _, loss := range c.losses(region) {
+		if !loss.Cleared && loss.Window.Log == log {
+			tenants = append(tenants, loss.Tenants...)
+		}
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
+}
+
+func TestALossNamesItsTenants(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	want := [2][]string{}
+	for _, name := range []string{"acme", "bolt", "crow", "dune", "elms"} {
+		want[pb.ShardOf(name, 2)] = append(want[pb.ShardOf(name, 2)], name)
+		c.create(name, east)
+	}
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	for shard, tenants := range want {
+		for _, region := range []pb.Region{east, west} {
+			equal(c, "the tenants", fmt.Sprint(c.named(region, pb.LogName(east, uint32(shard)))), fmt.Sprint(tenants))
+		}
+	}
+}
+
+func TestLossesComeInPages(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	for range 2 {
+		c.restartWith(east, c.disks(east))
+		c.converge()
+	}
+	page := func(cursor string) *pb.ListLossesResponse {
+		return c.must(west, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: cursor, Limit: 3}}}).GetListLosses()
+	}
+	first := page("")
+	last := page(first.Next)
+	equal(c, "the pages", fmt.Sprint(len(first.Items), len(last.Items), last.Next == ""), "3 1 true")
+	equal(c, "their items", fmt.Sprint(append(first.Items, last.Items...)), fmt.Sprint(c.losses(west)))
+}
+
+// Only West's disks knew where its takeover cut East's log, so nothing can keep the write stranded once they are gone.
+func TestAnOperatorIsToldThatAProvisionalStrandedMayBeInForceAgain(t *testing.T) {
+	for _, disks := range []string{"old", "empty"} {
+		t.Run(disks, func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			c.cut()
+			old := c.disks(west)
+			if disks == "empty" {
+				old = nil
+			}
+			write := put("acme", "a", "1", "once")
+			token := c.must(east, write.CloneVT()).GetCommit().Token
+			c.kill(east)
+			c.awaitOwner("acme", west)
+			equal(c, "provisional", c.expect(pb.Code_CODE_STRANDED, west, get("acme", "a", token)).GetError().Provisional, true)
+			c.must(west, write.CloneVT())
+
+			c.restartWith(west, old)
+			c.bringBack(east)
+			for _, region := range []pb.Region{east, west} {
+				c.must(region, get("acme", "a", token))
+				equal(c, "the answer to a repeat", c.must(region, write.CloneVT()).GetCommit().Token, token)
+				equal(c, "the alarm", c.hasAlarm(region, "provisionally called stranded"), true)
+				equal(c, "the tenants", fmt.Sprint(c.named(region, pb.LogName(west, pb.ShardOf("acme", 2)))), "[acme]")
+			}
+		})
+	}
+}

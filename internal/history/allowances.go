@@ -33,11 +33,13 @@ func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
 	})
 }
 
-// lossListed reports whether a possible loss is listed for a region's log of the tenant's shard.
+// lossListed reports whether a possible loss is listed for a region's log of the tenant's shard, and names the tenant if that exists.
 func (t *tenant) lossListed(region pb.Region) bool {
 	final := t.final[0]
 	log := pb.LogName(region, pb.ShardOf(t.name, max(final.shards, 1)))
-	return slices.ContainsFunc(final.losses, func(loss *pb.Loss) bool { return loss.Window.GetLog() == log })
+	return slices.ContainsFunc(final.losses, func(loss *pb.Loss) bool {
+		return loss.Window.GetLog() == log && (t.info == nil || slices.Contains(loss.Tenants, t.name))
+	})
 }
 
 // oldDisksOwnUp reports whether disks were rolled back after that time, and the tenant's shard admits a possible loss.

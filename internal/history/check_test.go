@@ -85,6 +85,11 @@ func TestAllowed(t *testing.T) {
 			s.get(pb.West, "a", "token-1.1", provisional())
 			s.fault(Rivals, "west")
 		},
+		"a provisional stranded that a listed loss revives": func(s *story) {
+			s.get(pb.West, "a", "token-1.1", provisional())
+			s.fault(LostDisks, "west")
+			s.listsLoss(&pb.LossWindow{Log: "west.0"})
+		},
 		"an unknown before after lost disks": func(s *story) {
 			s.fault(LostDisks, "west")
 			s.forgetsBefore()
@@ -271,6 +276,10 @@ var violations = []struct {
 		s.fault(Rivals, "west")
 	}},
 	{ruleToken, "a provisional stranded is revived with no rival", func(s *story) { s.get(pb.West, "a", "token-1.1", provisional()) }},
+	{ruleToken, "a provisional stranded is revived by a loss that is not listed", func(s *story) {
+		s.get(pb.West, "a", "token-1.1", provisional())
+		s.fault(LostDisks, "west")
+	}},
 	{ruleToken, "stranded is provisional for ever", func(s *story) { s.final[pb.West].tokens["token-1.3"] = provisional() }},
 	{ruleToken, "a stranded token is served", func(s *story) { s.get(pb.West, "a", "token-1.3", found("4", "etag-2.3")) }},
 	{ruleToken, "a good token is called stranded", func(s *story) { s.get(pb.West, "b", "token-1.2", refused(pb.Code_CODE_STRANDED)) }},
@@ -333,6 +342,13 @@ var violations = []struct {
 		s.fault(OldDisks, "east")
 		s.vanishes()
 		s.listsLoss(&pb.LossWindow{Log: "west.0"})
+	}},
+	{ruleLoss, "a loss does not name its tenant", func(s *story) {
+		s.listsLoss(&pb.LossWindow{Log: "east.0"})
+		s.inBoth(func(e *ending) { e.losses[0].Tenants = nil })
+		s.fault(LostDisks, "east")
+		s.fault(OldDisks, "east")
+		s.vanishes()
 	}},
 	{ruleLoss, "a loss window ends before it begins", func(s *story) { s.listsLoss(&pb.LossWindow{FromUnixMs: 2, ToUnixMs: 1}) }},
 }

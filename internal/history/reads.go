@@ -80,11 +80,12 @@ func (r *reader) checkRefused(call *Call) {
 	truthful := true
 	switch call.Code() {
 	case pb.Code_CODE_STRANDED:
-		// A takeover whose region lost its disks said so in good faith. So did one that later lost to a rival,
+		// A takeover whose region lost its disks said so in good faith, if the loss is listed. So did one that later lost to a rival,
 		// if it said that it might, or if the rival came back on disks from before it had rejoined.
 		provisional := call.Response.GetError().GetProvisional()
 		revocable := provisional || r.disksLostSince(call.Start)
-		truthful = w.fate != survived || r.disksLostIn(call.answeredBy(), call.Start) || revocable && r.rivalMayFollow(call.Start)
+		forgotten := r.disksLostIn(call.answeredBy(), call.Start) && r.lossListed(call.answeredBy())
+		truthful = w.fate != survived || forgotten || revocable && r.rivalMayFollow(call.Start)
 		truthful = truthful && !(call.Final && (w.fate == lost || provisional))
 	case pb.Code_CODE_LOST:
 		truthful = w.fate == lost || !call.Final && r.during(LostDisks, 0, call.End) != nil

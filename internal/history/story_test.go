@@ -233,7 +233,7 @@ func (s *story) resolve(request *pb.ResolveRequest, state pb.StrandedState) {
 }
 
 func (s *story) listsLoss(window *pb.LossWindow) {
-	s.inBoth(func(e *ending) { e.losses = []*pb.Loss{{Window: window}} })
+	s.inBoth(func(e *ending) { e.losses = []*pb.Loss{{Window: window, Tenants: []string{"shop"}}} })
 }
 
 // inCut moves a call into the cut, long enough after its start for it to have been noticed.

@@ -1055,6 +1055,9 @@ type Loss struct {
 	Cleared       bool        `protobuf:"varint,5,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	ClearedBy     string      `protobuf:"bytes,6,opt,name=cleared_by,json=clearedBy,proto3" json:"cleared_by,omitempty"`
 	ClearedUnixMs int64       `protobuf:"varint,7,opt,name=cleared_unix_ms,json=clearedUnixMs,proto3" json:"cleared_unix_ms,omitempty"`
+	// Every tenant whose writes go in the window's shard. Only these can be affected. It does not matter who owns
+	// them now, since a move or a takeover may have been lost with the writes.
+	Tenants       []string `protobuf:"bytes,8,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,8 +1141,18 @@ func (x *Loss) GetClearedUnixMs() int64 {
 	return 0
 }
 
+func (x *Loss) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 type ListLossesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Zero means as many as fit in a page.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,9 +1187,24 @@ func (*ListLossesRequest) Descriptor() ([]byte, []int) {
 	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *ListLossesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListLossesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type ListLossesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Loss                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1244,13 @@ func (x *ListLossesResponse) GetItems() []*Loss {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *ListLossesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
 }
 
 // ClearLossesRequest is an operator's word that these losses have been looked into.
@@ -3504,7 +3539,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\ffrom_unix_ms\x18\x03 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
-	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\xeb\x01\n" +
+	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\x85\x02\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x06region\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
@@ -3513,10 +3548,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\acleared\x18\x05 \x01(\bR\acleared\x12\x1d\n" +
 	"\n" +
 	"cleared_by\x18\x06 \x01(\tR\tclearedBy\x12&\n" +
-	"\x0fcleared_unix_ms\x18\a \x01(\x03R\rclearedUnixMs\"\x13\n" +
-	"\x11ListLossesRequest\"=\n" +
+	"\x0fcleared_unix_ms\x18\a \x01(\x03R\rclearedUnixMs\x12\x18\n" +
+	"\atenants\x18\b \x03(\tR\atenants\"A\n" +
+	"\x11ListLossesRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"Q\n" +
 	"\x12ListLossesResponse\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.LossR\x05items\"&\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.LossR\x05items\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"&\n" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +

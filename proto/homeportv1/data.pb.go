@@ -186,11 +186,12 @@ type Error struct {
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner Region `protobuf:"varint,5,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
 	// With CODE_NOT_FOUND from a get: the prefix of the tenant's order that lacks the record,
-	// as a token and, with `epoch`, as its last sequence number.
+	// as a token and, with `epoch`, as its last sequence number. With CODE_STRANDED or CODE_LOST from a read
+	// of a tenant: the prefix that has outlived the token's write, to read after from then on.
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	Seq   uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// With CODE_STRANDED: the deposed region has not yet rejoined. If an operator has it take over in
-	// turn before then, and it wins, the write is in force after all.
+	// turn before then and it wins, or if the survivor loses its disks, the write is in force after all.
 	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With CODE_OWNER_UNREACHABLE and CODE_FENCED: the link is cut, and this region does not expect to take the
 	// other over. Without it the refusal may end within seconds, so the write is worth holding.
@@ -875,7 +876,10 @@ type CommitResponse struct {
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq   uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The ETag of every record that the commit put.
-	Etag          string `protobuf:"bytes,4,opt,name=etag,proto3" json:"etag,omitempty"`
+	Etag string `protobuf:"bytes,4,opt,name=etag,proto3" json:"etag,omitempty"`
+	// Of two writes to a tenant with the same epoch and span, the one with the higher seq survives only if the other
+	// does, so its token can stand for both. Otherwise it cannot: a region that returns on old disks uses seqs again.
+	Span          uint64 `protobuf:"fixed64,5,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +940,13 @@ func (x *CommitResponse) GetEtag() string {
 		return x.Etag
 	}
 	return ""
+}
+
+func (x *CommitResponse) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -1879,12 +1890,13 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04both\x18\x05 \x01(\bR\x04both\"b\n" +
+	"\x04both\x18\x05 \x01(\bR\x04both\"v\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04etag\x18\x04 \x01(\tR\x04etag\"e\n" +
+	"\x04etag\x18\x04 \x01(\tR\x04etag\x12\x12\n" +
+	"\x04span\x18\x05 \x01(\x06R\x04span\"e\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +

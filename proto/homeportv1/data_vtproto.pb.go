@@ -5,6 +5,7 @@
 package homeportv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -238,6 +239,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.Epoch = m.Epoch
 	r.Seq = m.Seq
 	r.Etag = m.Etag
+	r.Span = m.Span
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1161,6 +1163,12 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Span != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Span))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.Etag) > 0 {
 		i -= len(m.Etag)
@@ -2229,6 +2237,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	l = len(m.Etag)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Span != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4190,6 +4201,16 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Etag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			m.Span = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Span = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7959,6 +7980,16 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Etag = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			m.Span = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Span = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,7 +68,7 @@ var mutants = []mutant{
 	{
 		"replay over a client's retry of what an earlier takeover stranded",
 		[]edit{{"shard/conflict.go", "case !byOperator:", "case false && !byOperator:"}},
-		catcher{"internal/core", "TestAnyLaterWriteIsAConflict"},
+		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"replay over a write that the same branch made again later",
@@ -84,6 +84,21 @@ var mutants = []mutant{
 		"let a rejoin finish a salvage",
 		[]edit{{"ownership/meet.go", " && a.Inbox.End >= b.SalvagedAt", ""}},
 		catcher{"internal/core/shard", "TestAnAbandonedSalvageIsNeverFinishedByARejoin"},
+	},
+	{
+		"forget a shard's oldest losses",
+		[]edit{{"shard/losses.go", "return merged", "return lastOf(merged, 16)"}},
+		catcher{"internal/core", "TestALossStaysListedHoweverManyPowerLossesFollow"},
+	},
+	{
+		"let receipts expire before older items are matched",
+		[]edit{{"shard/retention.go", " || state.MatchFrom != nil", ""}},
+		catcher{"internal/core/shard", "TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps"},
+	},
+	{
+		"give one span to the writes before and after old disks",
+		[]edit{{"shard/commit.go", "Span: p.Incarnation + ", "Span: "}},
+		catcher{"internal/core", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},
 	},
 	{
 		"leave a stranded creation out of the ledger",

@@ -103,7 +103,8 @@ func (s *stream) flowing() bool {
 // settled reports whether nothing is left to do about the last takeover, on either side.
 func (s *stream) settled() bool {
 	a := s.shard.Account()
-	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared()
+	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
+		s.shard.State().MatchFrom == nil
 }
 
 func (s *stream) applied(appended [][]byte) {

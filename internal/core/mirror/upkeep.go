@@ -59,7 +59,7 @@ func (s *stream) tend(standing lease.Standing) {
 	alone := twinGone && (standing.Vouched || ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
-		s.undo()
+		s.step(shard.UndoStep)
 	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
 	case due && !s.mirror.lease.Holds(standing.Term):
@@ -73,6 +73,8 @@ func (s *stream) tend(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
 		s.tick(standing)
+	case a.Writable() && s.shard.State().MatchFrom != nil:
+		s.step(shard.MatchStep)
 	}
 }
 
@@ -81,10 +83,10 @@ func (s *stream) propose(c *shardpb.Command) {
 	s.shard.Propose(c, func(shard.Result) { s.tending = false })
 }
 
-// undo proposes one step after another. It yields to the clients of any shards here that are not deposed.
-func (s *stream) undo() {
+// step proposes one step of a long task after another. It yields to this node's clients.
+func (s *stream) step(command func(entries uint32) *shardpb.Command) {
 	s.tending = true
-	s.proposeSpare(shard.UndoStepEntries, shard.UndoStep(s.mirror.config.UndoStepEntries), func(r shard.Result) {
+	s.proposeSpare(shard.UndoStepEntries, command(s.mirror.config.UndoStepEntries), func(r shard.Result) {
 		s.tending = false
 		if r.Response == nil {
 			s.tend(s.mirror.lease.Standing())

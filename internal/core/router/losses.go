@@ -4,20 +4,40 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// listLosses lists every shard's possible losses, by when their windows ended.
+// listLosses lists every shard's possible losses, by when their windows ended. A cursor is an index in that list.
 func (r *Router) listLosses(request *pb.Request, reply func(*pb.Response)) {
+	q := request.GetListLosses()
+	first, err := strconv.ParseUint(cmp.Or(q.Cursor, "0"), 10, 64)
+	if err != nil {
+		reply(shard.BadCursor().Response())
+		return
+	}
 	r.gather(request, reply, func(responses []*pb.Response) {
-		list := &pb.ListLossesResponse{}
+		var all []*pb.Loss
 		for _, response := range responses {
-			list.Items = append(list.Items, response.GetListLosses().GetItems()...)
+			losses := response.GetListLosses().GetItems()
+			for _, loss := range losses {
+				loss.Tenants = losses[0].Tenants // a shard sends them only once
+			}
+			all = append(all, losses...)
 		}
-		slices.SortStableFunc(list.Items, func(a, b *pb.Loss) int { return cmp.Compare(a.GetWindow().GetToUnixMs(), b.GetWindow().GetToUnixMs()) })
-		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: list}})
+		slices.SortStableFunc(all, func(a, b *pb.Loss) int { return cmp.Compare(a.GetWindow().GetToUnixMs(), b.GetWindow().GetToUnixMs()) })
+		page, room := &pb.ListLossesResponse{}, limits.PageBytes
+		for i := first; i < uint64(len(all)) && page.Next == ""; i++ {
+			if room -= all[i].SizeVT(); i > first && (room < 0 || i-first == uint64(q.Limit)) {
+				page.Next = strconv.FormatUint(i, 10)
+			} else {
+				page.Items = append(page.Items, all[i])
+			}
+		}
+		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: page}})
 	})
 }
 

@@ -125,7 +125,8 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
-	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows; see `homeport losses`", status.LossesOpen)
+	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
+		"puts writes that were provisionally called stranded back in force; see `homeport losses`", status.LossesOpen)
 	return alarms
 }
 

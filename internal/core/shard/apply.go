@@ -158,6 +158,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 		c.raiseForDoubts(body.Doubts)
 	case *shardpb.Command_UndoStep:
 		c.undoStep(body.UndoStep)
+	case *shardpb.Command_MatchStep:
+		c.matchStep(body.MatchStep)
 	default:
 		c.check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
 	}

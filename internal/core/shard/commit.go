@@ -126,7 +126,7 @@ func (c *change) answer(tenant string, r *receipt) (answer Result) {
 	}
 	p := c.account.Position(r.origin, r.offset)
 	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
-		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq,
+		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term),
 	}}}
 	if r.origin == c.here {
 		answer.Offset = r.offset

@@ -152,19 +152,33 @@ func (c *change) noteIfDecided(f *filing, item *shardpb.Item) {
 	}
 }
 
-// matchEarlierTerms matches older items with their retries, once the deposed region has rejoined.
+// matchEarlierTerms begins to match older items with their retries, once the deposed region has rejoined.
 // It was the owner's task, and this takeover may have cut it short.
 func (c *change) matchEarlierTerms() {
 	a := c.account
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
-	if c.state.StrandedOpen == 0 || !slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
+	if c.state.StrandedOpen > 0 && slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
+		c.state.MatchFrom, c.restated = []byte{}, true
+	}
+}
+
+// matchStep goes through a part of the ledger, which may have millions of items. An item that it has yet to reach is
+// listed as open, but cannot be made twice, since a replay asks the same questions first.
+func (c *change) matchStep(step *shardpb.Step) {
+	if c.state.MatchFrom == nil || !c.account.Writable() {
 		return
 	}
 	var f filing
-	start, end := c.table(tableLedger)
-	c.scan(start, end, func(_, value []byte) bool {
+	start, room := c.item(c.state.MatchFrom), roomOf(step)
+	_, end := c.table(tableLedger)
+	c.state.MatchFrom, c.restated = nil, true
+	c.scan(start, end, func(key, value []byte) bool {
+		if !room.take(len(value)) {
+			c.state.MatchFrom = bytes.Clone(c.rest(key))
+			return false
+		}
 		var item shardpb.Item
-		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < a.Term {
+		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < c.account.Term {
 			c.noteIfDecided(&f, &item)
 		}
 		return c.err == nil

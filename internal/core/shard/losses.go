@@ -19,9 +19,9 @@ import (
 // those are the very occasions that it must survive. Instead the two regions merge their lists whenever
 // they differ (mirror/losses.go). A record only ever advances, from undated to dated to cleared, so
 // merges may be repeated and come in any order.
-
-// lossesRemembered bounds the list. The oldest record is dropped first.
-const lossesRemembered = 16
+//
+// No record is ever dropped. Nothing here can tell a real loss from a harmless one, and a cleared record that one
+// region dropped would come back, open, from the other. The list grows only as the logs' spans do: with restarts.
 
 // causeRestart is the cause of a loss that is possible only because disks could not be proved current.
 const causeRestart = "restart"
@@ -96,7 +96,7 @@ func MergeLosses(ours, theirs []*shardpb.LossRecord) []*shardpb.LossRecord {
 	slices.SortFunc(merged, func(a, b *shardpb.LossRecord) int {
 		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Loss.Id, b.Loss.Id))
 	})
-	return lastOf(merged, lossesRemembered)
+	return merged
 }
 
 // cloneLoss also copies the strings, which in a decoded command are part of a much larger buffer.
@@ -157,11 +157,21 @@ func openLosses(records []*shardpb.LossRecord) (n uint64) {
 	return n
 }
 
+// listLosses names the shard's tenants in its first item only, since they are the same for all.
 func (r *reading) listLosses() *pb.Response {
 	r.doubt()
 	list := &pb.ListLossesResponse{}
 	for _, record := range r.view.losses {
 		list.Items = append(list.Items, record.Loss.CloneVT())
+	}
+	if len(list.Items) > 0 {
+		start, end := r.table(tableTenants)
+		r.scan(start, end, func(key, _ []byte) bool {
+			if name := string(r.rest(key)); name != unborn {
+				list.Items[0].Tenants = append(list.Items[0].Tenants, name)
+			}
+			return true
+		})
 	}
 	return &pb.Response{Body: &pb.Response_ListLosses{ListLosses: list}}
 }

@@ -50,14 +50,20 @@ func (r *reading) weighRecords(response *pb.Response) *pb.Response {
 
 // admit returns a tenant, and a row of it that the store has reached, once the token is satisfied.
 func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
+	var refusal *pb.Error
 	if token != "" {
-		if e := r.await(name, token); e != nil {
-			return nil, nil, e
-		}
+		refusal = r.await(name, token)
 	}
 	t, reached := r.shard.tenants.find(name), absent
 	if t != nil {
 		reached = t.behind.Load()
+	}
+	if refusal != nil {
+		// The caller's token also stood for its earlier writes. Without another, its next read could miss those that survived.
+		if cutOff := refusal.Code == pb.Code_CODE_STRANDED || refusal.Code == pb.Code_CODE_LOST; cutOff && reached.exists() {
+			refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.epoch, reached.seq
+		}
+		return nil, nil, refusal
 	}
 	if e := r.regaining(r.view.trueOwner(reached.owner)); e != nil {
 		return nil, nil, e

@@ -19,13 +19,25 @@ const (
 
 // UndoStep returns the command for the next step, of at most so many entries. Zero means UndoStepEntries.
 func UndoStep(entries uint32) *shardpb.Command {
-	step := &shardpb.UndoStep{Entries: entries, Ballast: make([]byte, undoStepBallast)}
-	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: step}}
+	return &shardpb.Command{Body: &shardpb.Command_UndoStep{UndoStep: newStep(entries)}}
+}
+
+// MatchStep is like UndoStep, for the matching of older items that is under way while State.MatchFrom is set.
+func MatchStep(items uint32) *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_MatchStep{MatchStep: newStep(items)}}
+}
+
+func newStep(entries uint32) *shardpb.Step {
+	return &shardpb.Step{Entries: entries, Ballast: make([]byte, undoStepBallast)}
+}
+
+func roomOf(step *shardpb.Step) page {
+	return page{cmp.Or(int(step.Entries), UndoStepEntries), undoStepBytes}
 }
 
 // undoStep files and undoes some stranded entries, newest first. Its progress is in the same commit
 // as its work, so any leader carries on where the last stopped.
-func (c *change) undoStep(step *shardpb.UndoStep) {
+func (c *change) undoStep(step *shardpb.Step) {
 	a := c.account
 	if a.Phase != ownership.Phase_PHASE_UNDOING {
 		return
@@ -33,7 +45,7 @@ func (c *change) undoStep(step *shardpb.UndoStep) {
 	c.restated = true
 	outbox := c.unwind()
 	stranding, offset := a.Outbox.NextToUndo()
-	room := page{cmp.Or(int(step.Entries), UndoStepEntries), undoStepBytes}
+	room := roomOf(step)
 	for ; stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
 		e, size := outbox.take(stranding, offset)
 		if c.err != nil {

@@ -44,8 +44,9 @@ func (c *change) tick(t *shardpb.Tick) {
 		c.trim(c.here, a.Outbox.End)
 	}
 
-	// While a region is deposed its stranded writes are yet to be matched with their retries.
-	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !a.CutOpen() && !a.CatchingUp() {
+	// Receipts do not expire while stranded writes are yet to be matched with their retries.
+	unmatched := a.CutOpen() || a.CatchingUp() || state.MatchFrom != nil
+	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {
 		c.nextGeneration()
 	}
 }

@@ -215,3 +215,34 @@ func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
 	east.rejoin(west)
 	bothSay(t, east, west, noConflict, conflictWritten)
 }
+
+// West files East's writes and dies before East hears that they were retried, so East must match them itself.
+func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
+	const writes, perStep = 10, 3
+	east, west := twins(t)
+	for i := range writes {
+		east.write(fmt.Sprint(i))
+	}
+	west.takeOver()
+	for i := range writes {
+		west.write(fmt.Sprint(i))
+	}
+	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT()}}})
+	east.do(UndoStep(0))
+	west.deliver(east, west.Account().Outbox.End)
+	east.deliver(west, east.Account().Outbox.End)
+	east.takeOverIn(3)
+	west.rejoin(east)
+
+	generation := east.State().ReceiptGeneration
+	for open := uint64(writes); open > 0; open -= min(open, perStep) {
+		if got := east.State().StrandedOpen; got != open {
+			t.Fatalf("%d items are open, want %d", got, open)
+		}
+		east.do(east.Tick(&shardpb.Tick{Term: east.Account().Term, ElapsedMs: uint64(generationAge.Milliseconds())}, 1))
+		east.do(MatchStep(perStep))
+	}
+	if state := east.State(); state.StrandedOpen > 0 || state.MatchFrom != nil || state.ReceiptGeneration != generation {
+		t.Fatalf("it ended with %d open, at %q, and its receipts aged by %d", state.StrandedOpen, state.MatchFrom, state.ReceiptGeneration-generation)
+	}
+}

@@ -122,6 +122,7 @@ type Command struct {
 	//	*Command_ClearLosses
 	//	*Command_Doubts
 	//	*Command_SetQuota
+	//	*Command_MatchStep
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// Of a commit: the proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -267,7 +268,7 @@ func (x *Command) GetTakeover() *Takeover {
 	return nil
 }
 
-func (x *Command) GetUndoStep() *UndoStep {
+func (x *Command) GetUndoStep() *Step {
 	if x != nil {
 		if x, ok := x.Body.(*Command_UndoStep); ok {
 			return x.UndoStep
@@ -348,6 +349,15 @@ func (x *Command) GetSetQuota() *SetQuota {
 	return nil
 }
 
+func (x *Command) GetMatchStep() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_MatchStep); ok {
+			return x.MatchStep
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -418,7 +428,7 @@ type Command_Takeover struct {
 }
 
 type Command_UndoStep struct {
-	UndoStep *UndoStep `protobuf:"bytes,12,opt,name=undo_step,json=undoStep,proto3,oneof"`
+	UndoStep *Step `protobuf:"bytes,12,opt,name=undo_step,json=undoStep,proto3,oneof"`
 }
 
 type Command_Salvage struct {
@@ -457,6 +467,10 @@ type Command_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,80,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_MatchStep struct {
+	MatchStep *Step `protobuf:"bytes,62,opt,name=match_step,json=matchStep,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -492,6 +506,8 @@ func (*Command_ClearLosses) isCommand_Body() {}
 func (*Command_Doubts) isCommand_Body() {}
 
 func (*Command_SetQuota) isCommand_Body() {}
+
+func (*Command_MatchStep) isCommand_Body() {}
 
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
@@ -1146,30 +1162,31 @@ func (x *Takeover) GetVouchedIncarnation() uint64 {
 	return 0
 }
 
-type UndoStep struct {
+// Step is a bounded part of a long task, whose progress is in the State.
+type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes the command weigh something like its work.
 	Ballast []byte `protobuf:"bytes,1,opt,name=ballast,proto3" json:"ballast,omitempty"`
-	// The most that it undoes, or zero for the usual.
+	// The most entries or items that it goes through, or zero for the usual.
 	Entries       uint32 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UndoStep) Reset() {
-	*x = UndoStep{}
+func (x *Step) Reset() {
+	*x = Step{}
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UndoStep) String() string {
+func (x *Step) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UndoStep) ProtoMessage() {}
+func (*Step) ProtoMessage() {}
 
-func (x *UndoStep) ProtoReflect() protoreflect.Message {
+func (x *Step) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1181,19 +1198,19 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
-func (*UndoStep) Descriptor() ([]byte, []int) {
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *UndoStep) GetBallast() []byte {
+func (x *Step) GetBallast() []byte {
 	if x != nil {
 		return x.Ballast
 	}
 	return nil
 }
 
-func (x *UndoStep) GetEntries() uint32 {
+func (x *Step) GetEntries() uint32 {
 	if x != nil {
 		return x.Entries
 	}
@@ -2210,15 +2227,17 @@ type State struct {
 	// Some tenant may have a Watch.
 	Watching bool `protobuf:"varint,73,opt,name=watching,proto3" json:"watching,omitempty"`
 	// Some watches may be ended, once the other region has the outbox up to here.
-	ReviewWatchesAt *uint64           `protobuf:"varint,74,opt,name=review_watches_at,json=reviewWatchesAt,proto3,oneof" json:"review_watches_at,omitempty"`
-	Takeovers       []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
+	ReviewWatchesAt *uint64 `protobuf:"varint,74,opt,name=review_watches_at,json=reviewWatchesAt,proto3,oneof" json:"review_watches_at,omitempty"`
+	// Set while the ledger's older items are being matched with their retries: the name to go on from.
+	MatchFrom []byte            `protobuf:"bytes,62,opt,name=match_from,json=matchFrom,proto3,oneof" json:"match_from,omitempty"`
+	Takeovers []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// The latest orders that were carried out.
 	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	// For the spans of its outbox. It is drawn with the shard's first command, and lasts as long as its disks.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Why it is halted.
 	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// The latest possible losses of both regions, oldest first.
+	// The possible losses of both regions, oldest first.
 	Losses []*LossRecord `protobuf:"bytes,60,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The sum of all ticks.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -2320,6 +2339,13 @@ func (x *State) GetReviewWatchesAt() uint64 {
 		return *x.ReviewWatchesAt
 	}
 	return 0
+}
+
+func (x *State) GetMatchFrom() []byte {
+	if x != nil {
+		return x.MatchFrom
+	}
+	return nil
 }
 
 func (x *State) GetTakeovers() []*TakeoverRecord {
@@ -2859,7 +2885,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc6\b\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf9\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2872,8 +2898,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04meet\x18\t \x01(\v2\x14.homeport.shard.MeetH\x00R\x04meet\x12-\n" +
 	"\x05vouch\x18\n" +
 	" \x01(\v2\x15.homeport.shard.VouchH\x00R\x05vouch\x126\n" +
-	"\btakeover\x18\v \x01(\v2\x18.homeport.shard.TakeoverH\x00R\btakeover\x127\n" +
-	"\tundo_step\x18\f \x01(\v2\x18.homeport.shard.UndoStepH\x00R\bundoStep\x123\n" +
+	"\btakeover\x18\v \x01(\v2\x18.homeport.shard.TakeoverH\x00R\btakeover\x123\n" +
+	"\tundo_step\x18\f \x01(\v2\x14.homeport.shard.StepH\x00R\bundoStep\x123\n" +
 	"\asalvage\x18\r \x01(\v2\x17.homeport.shard.SalvageH\x00R\asalvage\x12*\n" +
 	"\x04seed\x18\x0e \x01(\v2\x14.homeport.shard.SeedH\x00R\x04seed\x12 \n" +
 	"\n" +
@@ -2883,7 +2909,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
 	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x18\n" +
 	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x127\n" +
-	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x12*\n" +
+	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
+	"\n" +
+	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
@@ -2937,8 +2965,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
-	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\">\n" +
-	"\bUndoStep\x12\x18\n" +
+	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\":\n" +
+	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\xf6\x01\n" +
 	"\aSalvage\x12\x12\n" +
@@ -3032,14 +3060,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xd8\b\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x8b\t\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12%\n" +
 	"\x0ecreations_open\x18- \x01(\x04R\rcreationsOpen\x12'\n" +
 	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12\x1a\n" +
 	"\bwatching\x18I \x01(\bR\bwatching\x12/\n" +
-	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12<\n" +
+	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"match_from\x18> \x01(\fH\x01R\tmatchFrom\x88\x01\x01\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x14\n" +
@@ -3070,7 +3100,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
 	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
-	"\x12_review_watches_at\"\x9c\x01\n" +
+	"\x12_review_watches_atB\r\n" +
+	"\v_match_from\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3141,7 +3172,7 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Meet)(nil),                       // 9: homeport.shard.Meet
 	(*Vouch)(nil),                      // 10: homeport.shard.Vouch
 	(*Takeover)(nil),                   // 11: homeport.shard.Takeover
-	(*UndoStep)(nil),                   // 12: homeport.shard.UndoStep
+	(*Step)(nil),                       // 12: homeport.shard.Step
 	(*Salvage)(nil),                    // 13: homeport.shard.Salvage
 	(*Seed)(nil),                       // 14: homeport.shard.Seed
 	(*Entry)(nil),                      // 15: homeport.shard.Entry
@@ -3180,53 +3211,54 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
 	10, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
 	11, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.UndoStep
+	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
 	29, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
 	30, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	4,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	2,  // 15: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	32, // 16: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	33, // 17: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	32, // 18: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	34, // 19: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	32, // 20: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	35, // 21: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	15, // 22: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	32, // 23: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	24, // 24: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 25: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	36, // 26: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	16, // 27: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	17, // 28: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	18, // 29: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	37, // 30: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	32, // 31: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	32, // 32: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	32, // 33: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	32, // 34: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	32, // 35: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	38, // 36: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	15, // 37: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	32, // 38: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	38, // 39: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	21, // 40: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	22, // 41: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	35, // 42: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	25, // 43: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	26, // 44: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	28, // 45: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	27, // 46: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	37, // 47: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 48: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	39, // 49: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	28, // 50: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	12, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	2,  // 16: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	32, // 17: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	33, // 18: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	32, // 19: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	34, // 20: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	32, // 21: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	35, // 22: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	15, // 23: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	32, // 24: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	24, // 25: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 26: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	36, // 27: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	16, // 28: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	17, // 29: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	18, // 30: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	37, // 31: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	32, // 32: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	32, // 33: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	32, // 34: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	32, // 35: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	32, // 36: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	38, // 37: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	15, // 38: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	32, // 39: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	38, // 40: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	21, // 41: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	22, // 42: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	35, // 43: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	25, // 44: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	26, // 45: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	28, // 46: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	27, // 47: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	37, // 48: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 49: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	39, // 50: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	28, // 51: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3253,6 +3285,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_ClearLosses)(nil),
 		(*Command_Doubts)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_MatchStep)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}

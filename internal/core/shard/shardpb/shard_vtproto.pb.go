@@ -226,6 +226,15 @@ func (m *Command_SetQuota) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_MatchStep) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_MatchStep)(nil)
+	}
+	r := new(Command_MatchStep)
+	r.MatchStep = m.MatchStep.CloneVT()
+	return r
+}
+
 func (m *Delivery) CloneVT() *Delivery {
 	if m == nil {
 		return (*Delivery)(nil)
@@ -455,11 +464,11 @@ func (m *Takeover) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UndoStep) CloneVT() *UndoStep {
+func (m *Step) CloneVT() *Step {
 	if m == nil {
-		return (*UndoStep)(nil)
+		return (*Step)(nil)
 	}
-	r := new(UndoStep)
+	r := new(Step)
 	r.Entries = m.Entries
 	if rhs := m.Ballast; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -473,7 +482,7 @@ func (m *UndoStep) CloneVT() *UndoStep {
 	return r
 }
 
-func (m *UndoStep) CloneMessageVT() proto.Message {
+func (m *Step) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -873,6 +882,11 @@ func (m *State) CloneVT() *State {
 	if rhs := m.ReviewWatchesAt; rhs != nil {
 		tmpVal := *rhs
 		r.ReviewWatchesAt = &tmpVal
+	}
+	if rhs := m.MatchFrom; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MatchFrom = tmpBytes
 	}
 	if rhs := m.Takeovers; rhs != nil {
 		tmpContainer := make([]*TakeoverRecord, len(rhs))
@@ -1546,6 +1560,33 @@ func (m *Command_ClearLosses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_MatchStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MatchStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MatchStep != nil {
+		size, err := m.MatchStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_SetQuota) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2171,7 +2212,7 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UndoStep) MarshalVT() (dAtA []byte, err error) {
+func (m *Step) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2184,12 +2225,12 @@ func (m *UndoStep) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UndoStep) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Step) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UndoStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3149,6 +3190,15 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.MatchFrom != nil {
+		i -= len(m.MatchFrom)
+		copy(dAtA[i:], m.MatchFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MatchFrom)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.Losses) > 0 {
 		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3988,6 +4038,20 @@ func (m *Command_ClearLosses) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_MatchStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MatchStep != nil {
+		l = m.MatchStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_SetQuota) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4237,7 +4301,7 @@ func (m *Takeover) SizeVT() (n int) {
 	return n
 }
 
-func (m *UndoStep) SizeVT() (n int) {
+func (m *Step) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4743,6 +4807,10 @@ func (m *State) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MatchFrom != nil {
+		l = len(m.MatchFrom)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.TokenKey)
 	if l > 0 {
@@ -5380,7 +5448,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &UndoStep{}
+				v := &Step{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5659,6 +5727,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_ClearLosses{ClearLosses: v}
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_MatchStep); ok {
+				if err := oneof.MatchStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_MatchStep{MatchStep: v}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -7060,7 +7169,7 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UndoStep) UnmarshalVT(dAtA []byte) error {
+func (m *Step) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7083,10 +7192,10 @@ func (m *UndoStep) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UndoStep: wiretype end group for non-group")
+			return fmt.Errorf("proto: Step: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UndoStep: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Step: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10060,6 +10169,40 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchFrom", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchFrom = append(m.MatchFrom[:0], dAtA[iNdEx:postIndex]...)
+			if m.MatchFrom == nil {
+				m.MatchFrom = []byte{}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenKey", wireType)
@@ -11436,7 +11579,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &UndoStep{}
+				v := &Step{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -11714,6 +11857,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_ClearLosses{ClearLosses: v}
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_MatchStep); ok {
+				if err := oneof.MatchStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_MatchStep{MatchStep: v}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -13127,7 +13311,7 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UndoStep) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -13150,10 +13334,10 @@ func (m *UndoStep) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UndoStep: wiretype end group for non-group")
+			return fmt.Errorf("proto: Step: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UndoStep: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Step: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -16133,6 +16317,37 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Losses[len(m.Losses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchFrom", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchFrom = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

@@ -40,10 +40,10 @@ type problem struct {
 	Code    string `json:"code" doc:"Why the request was refused."`
 	Detail  string `json:"detail" doc:"What happened, and what to do next."`
 	Outcome string `json:"outcome,omitempty" enum:"not_applied,unknown" doc:"Of a write. not_applied: this attempt never will be. unknown: it may be; retry with the same Idempotency-Key."`
-	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record."`
+	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record; with stranded or lost, of the prefix that survives."`
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
 
-	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover could still put the write back in force."`
+	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover, or the loss of the survivor's disks, could still put the write back in force."`
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {

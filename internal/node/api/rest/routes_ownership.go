@@ -48,9 +48,10 @@ func ownershipRoutes() []*route {
 	}, {
 		method: "POST", path: "/v1/losses/clear", id: "clearLosses", summary: "End the alarm for possible losses that have been looked into.",
 		takes: clearLosses{}, gives: ok(message(&pb.Done{})), request: postClearLosses,
+	}, {
+		method: "GET", path: "/v1/losses", id: "listLosses", summary: "List the times at which acknowledged writes may have been lost.",
+		parameters: []*parameter{limitParameter, placeParameter}, gives: ok(message(&pb.ListLossesResponse{})), request: listLosses,
 	},
-		shortList("/v1/losses", "listLosses", "List the times at which acknowledged writes may have been lost.",
-			&pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}, &pb.ListLossesResponse{}),
 		shortList("/v1/operations", "listOperations", "List this region's recent operations.",
 			&pb.Request{Body: &pb.Request_ListOperations{ListOperations: &pb.ListOperationsRequest{}}}, &pb.ListOperationsResponse{}),
 		shortList("/v1/takeovers", "listTakeovers", "List takeovers and what each left behind.",
@@ -161,6 +162,10 @@ func postReplay(in *input) *pb.Request {
 
 func postDiscard(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Discard: true}}}
+}
+
+func listLosses(in *input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{Cursor: in.text(placeParameter), Limit: in.limit()}}}
 }
 
 type clearLosses struct {

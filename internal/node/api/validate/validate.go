@@ -45,6 +45,8 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_ListTenants:
 		r := body.ListTenants
 		return cmp.Or(Region("owner", cmp.Or(r.Owner, pb.East)), validPage(r.Cursor, r.Limit))
+	case *pb.Request_ListLosses:
+		return validPage(body.ListLosses.Cursor, body.ListLosses.Limit)
 	case *pb.Request_ListStranded:
 		r := body.ListStranded
 		return cmp.Or(validName("tenant", cmp.Or(r.Tenant, "any")), validPage(r.Cursor, r.Limit),

@@ -34,10 +34,11 @@ export function lossPanel(kept) {
     const [{ region, cause, cleared, cleared_by: by }] = group;
     return [
       regionName(region), h('span.wraps', causes[cause]), h('span.wraps', span(group.map(loss => loss.window))), count(group.length),
+      count(new Set(group.flatMap(loss => loss.tenants)).size),
       cleared ? `Cleared by ${by}` : h('.actions', badge('open'), h('button', { onclick: () => clear(group, kept) }, 'Clear…')),
     ];
   };
-  return losses.length > 0 && panel('Possible losses', table(['Region', 'Why', 'Writes at risk', '#Windows', 'State'], [...alike.values()].map(row)));
+  return losses.length > 0 && panel('Possible losses', table(['Region', 'Why', 'Writes at risk', '#Windows', '#Tenants', 'State'], [...alike.values()].map(row)));
 }
 
 function clear(losses, kept) {
