@@ -402,7 +402,7 @@ var mutants = []mutant{
 	},
 	{
 		"expire keys while a region is deposed",
-		[]edit{{"shard/retention.go", " && !a.CutOpen() && !a.CatchingUp() {", " {"}},
+		[]edit{{"shard/retention.go", "unmatched := a.CutOpen() || a.CatchingUp() || ", "unmatched := "}},
 		catcher{"internal/core/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
 	},
 	{
