@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -30,6 +29,10 @@ type Call struct {
 	Once bool
 	// Timeout covers all attempts. Zero means ten seconds.
 	Timeout time.Duration
+	// Token is the caller's bearer token, in the client of a gateway.
+	Token string
+	// Gone, once it is closed, ends the call soon, and no further attempt is made.
+	Gone <-chan struct{}
 	// Done runs exactly once, perhaps before Send returns. It must not block.
 	Done func(Result)
 }
@@ -46,6 +49,8 @@ type Result struct {
 	Attempts int
 	// Unconfirmed marks a read that was served without the region's lease.
 	Unconfirmed bool
+	// AnsweredBy is set on a read that Region passed on to the other, or that a gateway sent there.
+	AnsweredBy pb.Region
 }
 
 // call is a Call under way. At any moment it belongs to one node, one timer or one goroutine.
@@ -58,30 +63,32 @@ type call struct {
 	cluster   *cluster
 	done      func(Result)
 	encoded   []byte
+	token     string
 	tenant    string
 	traits    traits
 	once      bool
 	needsLink bool // it succeeds only while the regions can reach each other
+	both      bool // and no takeover can change that
+	hasToken  bool // it reads at or after one
 
 	started, deadline time.Time
-	abandoned         atomic.Bool // its caller has stopped waiting
+	gone              <-chan struct{} // is closed once its caller has stopped waiting
 
 	region   *region
 	node     *node         // of the latest attempt
 	left     time.Duration // when that was sent
 	attempts int
-	misses   int          // times that it found its region unavailable, sent or not
-	unknown  bool         // some attempt may have been applied
-	earlier  *pb.Error    // why the attempt before was refused
-	detoured bool         // a fence or a cut has just sent it to the other region
-	room     *waitingRoom // where it last waited
+	misses   int               // times that it found its region unavailable, sent or not
+	unknown  bool              // some attempt may have been applied
+	earlier  *pb.Error         // why the attempt before was refused
+	detoured bool              // a fence or a cut has just sent it to the other region
+	room     *waitingRoom      // where it last waited
+	saidCut  [pb.West + 1]bool // by region: its latest refusal had link_cut
 }
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
 // can make several hundred thousand a second. It neither adds tokens to reads nor remembers them.
-func (c *Client) Send(spec Call) { c.start(spec) }
-
-func (c *Client) start(spec Call) *call {
+func (c *Client) Send(spec Call) {
 	request := spec.Request
 	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
 		request = c.keyed(commit)
@@ -90,15 +97,20 @@ func (c *Client) start(spec Call) *call {
 	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
-		needsLink: request.GetCommit().GetBoth() || request.GetCreateTenant() != nil,
-		started:   now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
+		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
+		started: now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
 	}
+	k.needsLink = k.both || request.GetCreateTenant() != nil
 	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
 	if k.region == nil && k.traits.roams {
 		k.region = c.region(name.Other())
 	}
-	var err error
-	k.encoded, err = request.MarshalVT()
+	size := request.SizeVT()
+	k.encoded = make([]byte, size, size+len(k.token)+requestOverhead)
+	_, err := request.MarshalToSizedBufferVT(k.encoded)
+	if k.token != "" {
+		k.encoded = appendBearer(k.encoded, k.token)
+	}
 	switch {
 	case err != nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the request cannot be encoded: %v", err))
@@ -109,7 +121,6 @@ func (c *Client) start(spec Call) *call {
 	default:
 		k.dispatch()
 	}
-	return k
 }
 
 // keyed returns the commit with an idempotency key that no other has.
@@ -130,30 +141,27 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, err
 	}
-	spec.Timeout = doTimeout + waitOf(spec.Request)
+	spec.Timeout = doTimeout + spec.Request.Wait()
 	if deadline, ok := ctx.Deadline(); ok {
 		spec.Timeout = max(time.Until(deadline), 1)
 	}
 	ended := make(chan Result, 1)
-	spec.Done = func(r Result) { ended <- r }
-	k := c.start(spec)
+	spec.Gone, spec.Done = ctx.Done(), func(r Result) { ended <- r }
+	c.Send(spec)
 	select {
 	case result := <-ended:
-		if result.Err != nil {
-			return result, result.Err
+		switch {
+		case result.Err == nil:
+			return result, nil
+		case ctx.Err() != nil:
+			return result, fmt.Errorf("%w: %w", ctx.Err(), result.Err)
 		}
-		return result, nil
+		return result, result.Err
 	case <-ctx.Done():
-		k.abandoned.Store(true)
 		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no answer had come")
 		refusal.OutcomeUnknown = spec.Request.Writes()
 		return Result{}, fmt.Errorf("%w: %w", ctx.Err(), refusal)
 	}
-}
-
-// waitOf returns how long a request asks the server to wait.
-func waitOf(r *pb.Request) time.Duration {
-	return time.Duration(r.GetReadLog().GetWaitMs()+r.GetGet().GetWaitMs()+r.GetList().GetWaitMs()) * time.Millisecond
 }
 
 // dispatch hands the call to the best node there is.
@@ -190,7 +198,16 @@ func (k *call) elsewhere() *region {
 	return k.cluster.region(k.region.name.Other())
 }
 
-func (k *call) over() bool { return k.abandoned.Load() || k.cluster.ctx.Err() != nil }
+func (k *call) over() bool { return k.abandoned() || k.cluster.ctx.Err() != nil }
+
+func (k *call) abandoned() bool {
+	select {
+	case <-k.gone:
+		return true
+	default:
+		return false
+	}
+}
 
 // answered takes a node's response to an attempt.
 func (k *call) answered(response *pb.Response) {
@@ -204,12 +221,13 @@ func (k *call) answered(response *pb.Response) {
 	switch {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
-		k.done(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed})
+		k.cluster.borrow(k.token)
+		k.done(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
 	case refusal.Code.Passing():
 		k.refused(refusal)
 	default:
 		result := k.failure(refusal)
-		result.Unconfirmed = response.Unconfirmed
+		result.Unconfirmed, result.AnsweredBy = response.Unconfirmed, response.AnsweredBy
 		k.done(result)
 	}
 }

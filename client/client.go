@@ -44,7 +44,7 @@ import (
 // Config says where a cluster is and who is calling.
 type Config struct {
 	// East and West are gRPC addresses of some nodes of each region; the client finds the rest.
-	// One of them may be empty.
+	// One of them may be empty. If they are the addresses of gateways, the client keeps to those.
 	East, West []string
 	// Local is the region to prefer. The default is the first that has addresses.
 	Local pb.Region
@@ -52,6 +52,9 @@ type Config struct {
 	Token string
 	// TLS secures the connections. Nil means plain text.
 	TLS *tls.Config
+	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token,
+	// and a write that a cut makes impossible is refused at once.
+	Gateway bool
 }
 
 // Client is safe for concurrent use.
@@ -67,6 +70,8 @@ type cluster struct {
 	tokens  tokens
 	budget  retryBudget
 	waiting waitingRooms
+	// borrowed is a token that a gateway's client has seen served.
+	borrowed atomic.Pointer[string]
 
 	keyPrefix string
 	keys      atomic.Uint64

@@ -52,14 +52,18 @@ func (r *region) followRoutes() {
 	ctx, view := r.cluster.ctx, &Client{cluster: r.cluster, pin: r.name}
 	request := &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}
 	for ctx.Err() == nil {
-		result, err := view.do(ctx, Call{Request: request})
+		question := Call{Request: request, Token: r.cluster.borrowedToken()}
+		result, err := view.do(ctx, question)
 		if err == nil && conditionOf(result) > r.condition() {
 			// One node that has restarted, or is cut off from its peers, should not empty its region.
-			result, err = view.do(ctx, Call{Request: request})
+			result, err = view.do(ctx, question)
 		}
 		if err == nil {
 			r.adopt(result.Response.GetRoutes())
 			r.state.Store(int32(conditionOf(result)))
+		}
+		if question.Token != "" && (Code(err) == pb.Code_CODE_UNAUTHENTICATED || Code(err) == pb.Code_CODE_OVERLOADED) {
+			r.cluster.borrowed.Store(nil)
 		}
 		sleep(ctx, routesGap)
 		if r.condition() == fit {

@@ -25,7 +25,7 @@ type connection struct {
 
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
 // that answer, so that those refused by a frozen node or for a bad token are known not to have been applied.
-func dial(ctx context.Context, address string, config Config) (*connection, error) {
+func dial(ctx context.Context, address, hello string, security *tls.Config) (*connection, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -33,8 +33,8 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c := &connection{cork: &frames.Cork{Conn: raw}}
 	c.secured = c.cork
-	if config.TLS != nil {
-		security := config.TLS.Clone()
+	if security != nil {
+		security = security.Clone()
 		security.NextProtos = []string{frames.Protocol}
 		if security.ServerName == "" {
 			security.ServerName, _, _ = net.SplitHostPort(address) // which has just been dialled
@@ -43,7 +43,7 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 	}
 	c.reader = bufio.NewReaderSize(c.secured, bufferBytes)
 
-	header, ping := frames.Wrap([]byte("Bearer "+config.Token), false), frames.Wrap(nil, false)
+	header, ping := frames.Wrap([]byte(hello), false), frames.Wrap(nil, false)
 	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
 		return nil, err
 	}

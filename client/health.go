@@ -61,7 +61,7 @@ func (n *node) sweep(now time.Time) {
 		}
 	}
 	n.takeBack(func(k *call, sent bool) bool {
-		if now.After(k.deadline) || k.abandoned.Load() {
+		if now.After(k.deadline) || k.abandoned() {
 			return true
 		}
 		if !sent {

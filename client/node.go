@@ -30,6 +30,7 @@ type node struct {
 	reads    timetable                // also for the other copies of its shards, if it has the lowest address of them
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
 	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
+	greeted  atomic.Bool              // there has been a connection
 
 	mu      sync.Mutex
 	queue   []*call

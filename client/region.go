@@ -23,7 +23,10 @@ type region struct {
 	routes  atomic.Pointer[routes]
 	doubted chan struct{}
 	state   atomic.Int32 // a condition
+	heard   atomic.Int64 // when a node last answered or hung up
 }
+
+func (r *region) silence() time.Duration { return clock() - time.Duration(r.heard.Load()) }
 
 // routes is never changed once shared.
 type routes struct {
@@ -123,6 +126,9 @@ func (r *region) awaitDoubt(ctx context.Context) {
 
 // adopt replaces the routes, keeping the connections to nodes that stay. The seeds always stay.
 func (r *region) adopt(told *pb.RoutesResponse) {
+	if told.GetViaGateway() {
+		told = nil
+	}
 	leaving := map[string]*node{}
 	for _, n := range r.routes.Load().nodes {
 		leaving[n.address] = n

@@ -27,7 +27,7 @@ func traitsOf(r *pb.Request) traits {
 	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
 	case *pb.Request_Resolve, *pb.Request_ReadLog, *pb.Request_ListTenants, *pb.Request_ListStranded,
-		*pb.Request_ListTakeovers, *pb.Request_Status:
+		*pb.Request_ListTakeovers, *pb.Request_Status, *pb.Request_WhoAmI:
 		t.roams = true
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
 		t.repeatable = false
@@ -38,7 +38,7 @@ func traitsOf(r *pb.Request) traits {
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
-	if k.once || !refusal.Code.Passing() || k.unknown && !k.traits.repeatable || k.over() {
+	if k.once || !refusal.Code.Passing() || k.unknown && !k.traits.repeatable || k.over() || k.cluster.config.Gateway && k.futile(refusal) {
 		k.fail(refusal)
 		return
 	}

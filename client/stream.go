@@ -73,7 +73,7 @@ func (n *node) connect(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 
 	impatience := time.AfterFunc(helloTimeout, hangUp)
-	c, err := dial(ctx, n.address, n.region.cluster.config)
+	c, err := dial(ctx, n.address, n.region.cluster.hello(), n.region.cluster.config.TLS)
 	if !impatience.Stop() {
 		return fmt.Errorf("it did not answer within %v", helloTimeout)
 	} else if err != nil {
@@ -81,6 +81,7 @@ func (n *node) connect(ctx context.Context) error {
 	}
 	n.quiet.Store(0)
 	n.broke.Store(nil)
+	n.greeted.Store(true)
 	group.Go(func() error { return n.receive(c) })
 	n.send(ctx, c) // If it fails, receive does too, and may hear why.
 	return group.Wait()
@@ -89,6 +90,9 @@ func (n *node) connect(ctx context.Context) error {
 func (n *node) receive(c *connection) error {
 	for {
 		batch, err := c.receive()
+		if !errors.Is(err, net.ErrClosed) {
+			n.region.heard.Store(int64(clock()))
+		}
 		if err != nil {
 			return err
 		}

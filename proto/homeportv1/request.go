@@ -63,6 +63,11 @@ func (r *Request) Token() string {
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
 }
 
+// Wait returns how long a request asks the server to wait for a token or a log entry.
+func (r *Request) Wait() time.Duration {
+	return time.Duration(cmp.Or(r.GetGet().GetWaitMs(), r.GetList().GetWaitMs(), r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs())) * time.Millisecond
+}
+
 // TimeoutMs returns a request's timeout_ms for a caller who will wait for so long.
 func TimeoutMs(left time.Duration) uint32 {
 	return uint32(min(max(left.Milliseconds()+1, 1), math.MaxUint32))

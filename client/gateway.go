@@ -1,0 +1,84 @@
+package client
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewell.dev/homeport/internal/frames"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A gateway's client has no token of its own, but it needs one to ask for routes, and a node trusts a new connection
+// further if it starts with one. So it borrows the token of a call that was served, until a node refuses that.
+// Nothing is charged to the lender but the questions for routes, and no call depends on the loan.
+
+// hello is what opens a connection.
+func (c *cluster) hello() string {
+	if c.config.Gateway {
+		return frames.Gateway + " " + c.borrowedToken()
+	}
+	return "Bearer " + c.config.Token
+}
+
+func (c *cluster) borrowedToken() string {
+	if token := c.borrowed.Load(); token != nil {
+		return *token
+	}
+	return ""
+}
+
+// borrow notes that a node has served a call with this token.
+func (c *cluster) borrow(token string) {
+	if token != "" && c.borrowed.Load() == nil && c.borrowed.CompareAndSwap(nil, new(token)) {
+		for _, r := range c.regions {
+			if r != nil {
+				r.doubtRoutes()
+			}
+		}
+	}
+}
+
+const bearerField = 12 // of a Request
+
+func appendBearer(request []byte, token string) []byte {
+	return protowire.AppendString(protowire.AppendTag(request, bearerField, protowire.BytesType), token)
+}
+
+// staleCut is how long a region may go on saying link_cut after the other has died during a cut. If the gateway has
+// heard that other region more lately than this, and lost it since, then a takeover may be coming after all.
+const staleCut = 2 * time.Second
+
+// futile reports whether a gateway should pass a refusal on at once, where a program's own client would keep trying.
+//
+// A gateway holds a write only for as long as some region may be about to take the tenant over. Say the link is cut and
+// this gateway is on East's side of it. East says link_cut and West does not answer, so a write to West's tenant is refused.
+// If East is cut off from the witness as well, and the gateway can still reach West, then West does not say link_cut,
+// and the write is held until West has taken over.
+func (k *call) futile(refusal *pb.Error) bool {
+	other := k.elsewhere()
+	noOther := other == nil || other.condition() == unfit
+	switch refusal.Code {
+	case pb.Code_CODE_NOT_CAUGHT_UP: // The caller has said how long to wait for its token.
+		return k.hasToken && (noOther || k.earlier.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP)
+	case pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_FENCED:
+		if k.both && refusal.Code == pb.Code_CODE_OWNER_UNREACHABLE {
+			return noOther || k.detoured
+		}
+		k.saidCut[k.region.name] = refusal.LinkCut
+		return refusal.LinkCut && (other == nil || k.saidCut[other.name] || noOther && other.silence() >= staleCut)
+	}
+	return false
+}
+
+// Answering returns how many of a region's nodes the client is connected to and hears from.
+func (c *Client) Answering(region pb.Region) (nodes int) {
+	if r := c.region(region); r != nil {
+		for _, n := range r.routes.Load().nodes {
+			if n.greeted.Load() && n.health() == answering {
+				nodes++
+			}
+		}
+	}
+	return nodes
+}
