@@ -19,6 +19,7 @@ var sites = [...]machine.Site{machine.East, machine.West, machine.Witness}
 type certsFlags struct {
 	dir, cluster string
 	holders      [len(sites)][]string // of each site, as NAME=HOST[,HOST...]
+	gateways     []string
 }
 
 func certsCommand() *cobra.Command {
@@ -44,12 +45,13 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
 	for i, site := range sites {
 		command.Flags().StringArrayVar(&f.holders[i], site.String(), nil, "a process at that site, as NAME=HOST[,HOST...]; may be repeated")
 	}
+	command.Flags().StringArrayVar(&f.gateways, "gateway", nil, "a gateway, likewise; its certificate is good only for serving clients")
 	return command
 }
 
 func (f *certsFlags) run(command *cobra.Command) error {
-	if len(slices.Concat(f.holders[:]...)) == 0 {
-		return errors.New("name a process with --east, --west or --witness")
+	if len(slices.Concat(f.holders[:]...))+len(f.gateways) == 0 {
+		return errors.New("name a process with --east, --west, --witness or --gateway")
 	}
 	if issued := clusterOf(f.dir); issued != "" && issued != f.cluster && !command.Flags().Changed("cluster") {
 		return fmt.Errorf("the certificates in %s are not of the default cluster; add --cluster %s", f.dir, issued)
@@ -60,18 +62,31 @@ func (f *certsFlags) run(command *cobra.Command) error {
 	}
 	for i, site := range sites {
 		for _, holder := range f.holders[i] {
-			name, hosts, _ := strings.Cut(holder, "=")
+			name, hosts := parseHolder(holder)
 			id := certs.Identity{Cluster: f.cluster, Site: site, Name: name}
-			folder, err := authority.Issue(id, strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' })...)
+			folder, err := authority.Issue(id, hosts...)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s\t%s\n", folder, id)
 		}
 	}
+	for _, holder := range f.gateways {
+		name, hosts := parseHolder(holder)
+		folder, err := authority.IssueGateway(name, hosts...)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%s\ta gateway\n", folder)
+	}
 	fmt.Fprintf(command.OutOrStdout(), "Clients trust %s. The admin token is in %s.\n",
 		filepath.Join(f.dir, certs.AuthorityFile), filepath.Join(f.dir, certs.TokenFile))
 	return nil
+}
+
+func parseHolder(holder string) (name string, hosts []string) {
+	name, list, _ := strings.Cut(holder, "=")
+	return name, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
 }
 
 // clusterOf returns the cluster of a certificate in the set, if it has any.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -72,17 +73,29 @@ func createAuthority(dir string) error {
 // Issue writes a folder with all that one process needs, and returns its path. Clients may reach
 // the process by any of hosts, or on loopback.
 func (a *Authority) Issue(id Identity, hosts ...string) (string, error) {
-	if err := errors.Join(CheckName(id.Cluster), CheckName(id.Name)); err != nil {
+	if err := CheckName(id.Cluster); err != nil {
+		return "", err
+	}
+	return a.issue(id.Name, []*url.URL{id.uri()}, hosts)
+}
+
+// IssueGateway is Issue for a gateway. Its certificate names no site, so no node takes its holder for a peer.
+func (a *Authority) IssueGateway(name string, hosts ...string) (string, error) {
+	return a.issue(name, nil, hosts)
+}
+
+func (a *Authority) issue(name string, identity []*url.URL, hosts []string) (string, error) {
+	if err := CheckName(name); err != nil {
 		return "", err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: id.Name},
+		Subject:     pkix.Name{CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		URIs:        identity,
 	}
-	template.URIs = append(template.URIs, id.uri())
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -90,7 +103,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (string, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	dir := filepath.Join(a.dir, id.Name)
+	dir := filepath.Join(a.dir, name)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}

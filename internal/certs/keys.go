@@ -35,6 +35,12 @@ func Load(dir string) (*Keys, error) {
 	return &Keys{Identity: identity, pair: pair, authorities: authorities}, nil
 }
 
+// LoadServer reads the folder of a process that is shown to clients and is no peer, such as a gateway. Any certificate will do.
+func LoadServer(dir string) (*tls.Config, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
+	return (&Keys{pair: pair}).ForClients(), err
+}
+
 // ReadAuthorities reads the certificates to trust. There are two while one replaces the other.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
 	content, err := os.ReadFile(path)
