@@ -57,6 +57,7 @@ func testRecords(t trial) {
 			read := t.do(node, "GET ~/records/k?wait=20s", "", saved.after()...).is(200)
 			equal(t, "document", read.Body, value)
 			equal(t, "ETag", read.Header.Get("ETag"), saved.Header.Get("ETag"))
+			equal(t, "the prefix", read.Header.Get("Homeport-Epoch")+" "+read.Header.Get("Homeport-Seq"), saved.raw("epoch")+" "+saved.raw("seq"))
 			equal(t, "type", read.Header.Get("Content-Type"), "application/json")
 			equal(t, "unconfirmed", read.Header.Get("Homeport-Unconfirmed"), "")
 			t.do("west-0", "GET ~/records/k?wait=20s", "", "Homeport-After", read.Header.Get("Homeport-Token")).is(200)

@@ -27,7 +27,7 @@ type frameWire struct {
 	*securedConnection
 	intake *intake
 	payer  quota.Payer
-	shared *sharedStream // nil unless it is a gateway's
+	shared *sharedStream   // nil unless it is a gateway's
 	wanted context.Context // ends with the exchange or the connection
 
 	reading sync.Mutex

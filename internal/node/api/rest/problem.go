@@ -68,7 +68,7 @@ func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.
 		w.Header().Set("Connection", "close") // A stranger keeps none of the node's connections.
 	}
 	if refusal.Token != "" {
-		w.Header().Set(tokenHeader, refusal.Token)
+		showPrefix(w.Header(), refusal.Token, refusal.Epoch, refusal.Seq)
 	}
 	body, _ := json.Marshal(p) // Strings and integers always encode.
 	respond(w, status, problemType, append(body, '\n'))

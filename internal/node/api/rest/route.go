@@ -54,6 +54,8 @@ type parameter = huma.Param
 
 const (
 	tokenHeader       = "Homeport-Token"
+	epochHeader       = "Homeport-Epoch"
+	seqHeader         = "Homeport-Seq"
 	unconfirmedHeader = "Homeport-Unconfirmed"
 	answeredByHeader  = "Homeport-Answered-By"
 )

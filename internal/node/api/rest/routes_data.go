@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -64,7 +65,7 @@ func dataRoutes() []*route {
 	}, {
 		method: "GET", path: record, id: "getRecord", summary: "Read the bytes that were saved.",
 		parameters: []*parameter{tenantParameter, keyParameter, afterParameter, waitParameter, ifSameParameter, ifChangedParameter},
-		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing},
+		gives:      map[int]shape{http.StatusOK: withHeaders(anyDocument, "ETag", tokenHeader, epochHeader, seqHeader, unconfirmedHeader, answeredByHeader), http.StatusNotModified: nothing},
 		request:    getRecord, answer: answerRecord,
 	}, {
 		method: "GET", path: tenant + "/records", id: "listRecords", summary: "List records in key order. A page shows one prefix of the tenant's order.",
@@ -217,7 +218,7 @@ func getRecord(in *input) *pb.Request {
 func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 	record := response.GetGet()
 	w.Header()["ETag"] = []string{quoteETag(record.Etag)}
-	w.Header()[tokenHeader] = []string{record.Token}
+	showPrefix(w.Header(), record.Token, record.Epoch, record.Seq)
 	switch wanted := in.http.Header[ifSameParameter.Name]; {
 	case wanted != nil && !listed(record.Etag, wanted, ""):
 		refuse(w, in.http, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the record has another ETag; read it without If-Match"))
@@ -226,6 +227,12 @@ func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 	default:
 		respond(w, http.StatusOK, jsonType, record.Value)
 	}
+}
+
+// showPrefix names the prefix of the tenant's order that a get has read.
+func showPrefix(header http.Header, token string, epoch, seq uint64) {
+	values := []string{token, strconv.FormatUint(epoch, 10), strconv.FormatUint(seq, 10)}
+	header[tokenHeader], header[epochHeader], header[seqHeader] = values[0:1:1], values[1:2:2], values[2:]
 }
 
 // listed reports whether a conditional header names an ETag, with or without the prefix.
