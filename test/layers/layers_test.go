@@ -19,7 +19,7 @@ var rows = [][]string{
 	{"cmd", "core/engine/enginetest"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
 	{"history", "operate/snapshot"},
-	{"local", "node"},
+	{"local", "node", "gateway"},
 	{"node/api"},
 	{"node/api/rest"},
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},

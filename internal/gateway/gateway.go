@@ -1,0 +1,133 @@
+// Package gateway is a process that serves a node's API and holds no data. It gives callers in any language what the
+// Go client gives a Go program, and it makes the requests of many quiet processes reach the nodes in full batches.
+//
+// It is a node's own server (package api) in front of the Go client. Its invariants:
+//
+//   - It has no secret and decides no caller's rights. Each request goes to a node with its caller's token, and is judged there.
+//   - Only requests with a token that a node has accepted reach the connections that its callers share, apart from a
+//     bounded number of questions about new tokens.
+//   - It keeps nothing that must outlive it. To kill it fails the requests under way, with outcomes unknown, and nothing else.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/system/memory"
+	"tidewell.dev/homeport/internal/system/quiet"
+	"tidewell.dev/homeport/internal/system/threads"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Config is a gateway's settings. Errors name each by its flag.
+type Config struct {
+	// Cluster is the path of a cluster.json. Its token is not used, and may be left out.
+	Cluster string
+	Region  string
+	// HTTP and GRPC are the addresses to listen on.
+	HTTP, GRPC string
+	// Certs is a folder with the certificate that callers are shown. Without it they are served in plain text.
+	Certs    string
+	Insecure bool
+	Memory   memory.Bytes
+}
+
+// drainTime lets a gateway that is stopping see a held write through its takeover.
+const drainTime = holdTime + time.Second
+
+// Run is a gateway's process. It returns when ctx ends.
+func Run(ctx context.Context, c Config) error {
+	region, err := pb.ParseRegion(c.Region)
+	if err != nil {
+		return fmt.Errorf("region: %w", err)
+	}
+	if c.Memory < memory.LeastBudget {
+		return fmt.Errorf("memory: %v is less than %v", c.Memory, memory.LeastBudget)
+	}
+	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(os.Stderr, nil))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	var security *tls.Config
+	if c.Certs != "" {
+		if security, err = certs.LoadServer(c.Certs); err != nil {
+			return fmt.Errorf("certs: %w", err)
+		}
+		registry.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate ends."},
+			func() float64 { return float64(security.Certificates[0].Leaf.NotAfter.Unix()) }))
+	}
+	httpListener, err := c.listen("http", c.HTTP)
+	if err != nil {
+		return err
+	}
+	defer httpListener.Close()
+	grpcListener, err := c.listen("grpc", c.GRPC)
+	if err != nil {
+		return err
+	}
+	defer grpcListener.Close()
+	nodes, err := connect(c.Cluster, region)
+	if err != nil {
+		return fmt.Errorf("cluster: %w", err)
+	}
+	defer nodes.Close()
+
+	cluster := newUpstream(nodes, region, registry)
+	// There is no store, so requests and connections may each have twice the share of the budget that they have at a node.
+	server := api.New(api.Config{
+		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)), TLS: security, Registry: registry, Log: log,
+	})
+	go cluster.review(ctx)
+	go memory.Govern(ctx, c.Memory)
+	go threads.Govern(ctx)
+
+	failed := make(chan error, 2)
+	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()
+	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener}) }()
+	log.Info("started", "region", c.Region, "http", httpListener.Addr(), "grpc", grpcListener.Addr(), "memory", c.Memory.String(), "client_tls", security != nil)
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+	log.Info("stopping")
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	defer cancel()
+	server.Shutdown(drain)
+	return err
+}
+
+func (c Config) listen(setting, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", setting, err)
+	}
+	if c.Certs == "" && !c.Insecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		err = fmt.Errorf("%s: %s is beyond loopback and would have no TLS: use --certs, or accept that with --insecure", setting, address)
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func connect(clusterFile string, region pb.Region) (*client.Client, error) {
+	layout, err := clusterfile.Read(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	security, err := layout.TLS()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Gateway: true})
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"iter"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// holdTime is how long a request may go on being retried. It outlasts a takeover.
+const holdTime = 10 * time.Second
+
+// upstream is the cluster, as the backend of a gateway's server.
+type upstream struct {
+	*callers
+	nodes  *client.Client
+	region pb.Region
+
+	retries, detours prometheus.Counter
+}
+
+func newUpstream(nodes *client.Client, region pb.Region, registry *prometheus.Registry) *upstream {
+	u := &upstream{
+		callers: newCallers(nodes), nodes: nodes, region: region,
+		retries: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_retries_total", Help: "Attempts beyond a request's first."}),
+		detours: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_detours_total", Help: "Requests whose last attempt went to the other region."}),
+	}
+	registry.MustRegister(u.retries, u.detours, prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "homeport_gateway_tokens", Help: "Callers' tokens that the gateway remembers."},
+		func() float64 { return float64(u.count()) }))
+	for _, of := range []pb.Region{pb.East, pb.West} {
+		registry.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{
+				Name: "homeport_gateway_nodes_answering", Help: "Nodes that the gateway is connected to and hears from.",
+				ConstLabels: prometheus.Labels{"nodes_of": of.Name()},
+			},
+			func() float64 { return float64(nodes.Answering(of)) }))
+	}
+	return u
+}
+
+// Forward is part of api.Upstream.
+func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	from := u.named(actor)
+	for _, request := range requests {
+		id := request.Id
+		if from == nil { // A node has refused its token since it was admitted.
+			reply(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errUnknownToken}})
+			continue
+		}
+		u.nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Gone: gone, Done: func(result client.Result) {
+			response := u.responseOf(result)
+			response.Id = id
+			reply(response)
+			if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+				u.forget(from)
+			}
+		}})
+	}
+}
+
+func timeoutOf(request *pb.Request) time.Duration {
+	timeout := holdTime + request.Wait()
+	if commit := request.GetCommit(); commit != nil {
+		timeout += limits.TimeForSize(commit.SizeVT())
+	}
+	if request.TimeoutMs != 0 {
+		return min(timeout, time.Duration(request.TimeoutMs)*time.Millisecond)
+	}
+	return timeout
+}
+
+func (u *upstream) responseOf(result client.Result) *pb.Response {
+	response := result.Response
+	if result.Err != nil {
+		response = result.Err.Response()
+		response.Unconfirmed, response.AnsweredBy = result.Unconfirmed, result.AnsweredBy
+	}
+	if result.Attempts > 1 {
+		u.retries.Add(float64(result.Attempts - 1))
+	}
+	if result.Region == u.region.Other() && result.Attempts > 0 {
+		u.detours.Inc()
+		if !response.AnsweredBy.Valid() {
+			response.AnsweredBy = result.Region
+		}
+	}
+	if routes := response.GetRoutes(); routes != nil {
+		routes.ViaGateway = true
+	}
+	return response
+}
+
+// Ready is part of api.Backend, as is all that follows. Either region will do.
+func (u *upstream) Ready() bool { return u.nodes.Answering(pb.East)+u.nodes.Answering(pb.West) > 0 }
+
+func (u *upstream) Avoided() bool { return false }
+
+func (u *upstream) Soon(f func()) { go f() }
+
+func (u *upstream) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	u.Forward(nil, actor, requests, reply)
+}
+
+func (u *upstream) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	for request := range reads {
+		u.Forward(nil, actor, []*pb.Request{request}, reply)
+	}
+}
