@@ -18,7 +18,7 @@ func localCommand() *cobra.Command {
 		Long: `Runs a whole cluster as real processes on this machine, with a link between the sites that has
 a delay and can be cut. It needs no root. DIR/cluster.json says where everything is.
 
-A TARGET is a node such as east-0, a region, or witness.`,
+A TARGET is a node such as east-0, a region, witness, or a gateway such as gateway-east.`,
 		Example: `  homeport local up --dir .homeport --detach
   homeport local cut --dir .homeport
   homeport local kill east --dir .homeport
@@ -105,6 +105,7 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.BoolVar(&options.NoWitness, "no-witness", false, "run on two sites")
 	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "take over a region only on an operator's order")
 	flags.BoolVar(&options.TLS, "tls", false, "serve clients over TLS too; peers always use it")
+	flags.BoolVar(&options.Gateways, "gateways", false, "start a gateway for each region too")
 	flags.StringVar(&options.Memory, "memory", "", "each node's memory budget, such as 512MiB (default: a share of half the machine's)")
 	flags.StringArrayVar(&options.Settings, "set", nil, "a setting for every node, as NAME=VALUE; see homeport node --help")
 	flags.BoolVar(&detach, "detach", false, "return once both regions serve, and leave them running")
@@ -119,6 +120,9 @@ func printLocal(w io.Writer, cluster *local.Cluster) error {
 	fmt.Fprintln(w, "Both regions serve.")
 	for _, region := range []string{"east", "west"} {
 		fmt.Fprintf(w, "  %s  %s  (%d nodes)\n", region, layout.Regions[region][0].HTTP, len(layout.Regions[region]))
+		if gateway, has := layout.Gateways[region]; has {
+			fmt.Fprintf(w, "        %s  (its gateway)\n", gateway.HTTP)
+		}
 	}
 	fmt.Fprintf(w, "The token and every address are in %s\n", cluster.LayoutPath())
 	return nil

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -24,7 +25,9 @@ type Layout struct {
 	CA      string            `json:"ca,omitempty"`
 	Regions map[string][]Node `json:"regions"`
 	Witness *Node             `json:"witness,omitempty"`
-	Link    *Node             `json:"link,omitempty"`
+	// Gateways has one for each region, if there are any.
+	Gateways map[string]Node `json:"gateways,omitempty"`
+	Link     *Node           `json:"link,omitempty"`
 }
 
 // Node is a process.
@@ -66,6 +69,15 @@ func (l *Layout) Servers() []Node {
 		return l.Nodes()
 	}
 	return append(l.Nodes(), *l.Witness)
+}
+
+// Processes returns the servers, and then the gateways.
+func (l *Layout) Processes() []Node {
+	processes := l.Servers()
+	for _, region := range slices.Sorted(maps.Keys(l.Gateways)) {
+		processes = append(processes, l.Gateways[region])
+	}
+	return processes
 }
 
 // Seeds returns the gRPC addresses of a region's nodes.

@@ -28,7 +28,7 @@ import (
 
 // Cluster is a handle on a cluster's folder. It is safe from many goroutines and processes at once.
 //
-// A target is a node's name, a region or "witness".
+// A target is a process's name, a region, "witness" or "gateways".
 type Cluster struct {
 	dir    string
 	tether *os.File
@@ -106,7 +106,7 @@ func (c *Cluster) save(s *state) error {
 		return err
 	}
 	layout := clusterfile.Layout{
-		Token: token, Regions: map[string][]clusterfile.Node{},
+		Token: token, Regions: map[string][]clusterfile.Node{}, Gateways: map[string]clusterfile.Node{},
 		Link: &clusterfile.Node{Name: linkName, PID: c.lastPID(linkName)},
 	}
 	if s.TLS {
@@ -115,9 +115,13 @@ func (c *Cluster) save(s *state) error {
 	plan := link.Plan{RTT: s.RTT, Mbit: s.LinkMbit, Blocks: s.Blocks}
 	for _, m := range s.members() {
 		n := c.describe(s, m)
-		if m.site == witness {
+		switch m.site {
+		case gateways:
+			layout.Gateways[m.served()] = n
+			continue
+		case witness:
 			layout.Witness = &n
-		} else {
+		default:
 			layout.Regions[m.site] = append(layout.Regions[m.site], n)
 		}
 		plan.Endpoints = append(plan.Endpoints, link.Endpoint{Name: m.name, Site: m.site, Address: n.Peer})
@@ -130,7 +134,7 @@ func (c *Cluster) describe(s *state, m member) clusterfile.Node {
 	if s.TLS {
 		n.HTTP = "https://" + m.http
 	}
-	if m.site != witness {
+	if m.isNode() {
 		n.Data = c.path("data", m.name)
 	}
 	return n

@@ -8,7 +8,7 @@ import (
 
 func (c *Cluster) onNode(node string, f func() error) error {
 	return c.on(node, func(_ *state, members []member) error {
-		if m := members[0]; m.name != node || m.site == witness {
+		if m := members[0]; m.name != node || !m.isNode() {
 			return fmt.Errorf("%s has no data folder: name one node, such as east-0", node)
 		}
 		return f()

@@ -35,6 +35,19 @@ func (c *Cluster) launchMembers(s *state, members []member) error {
 func (c *Cluster) arguments(s *state, m member) []string {
 	var arguments []string
 	set := func(name string, value any) { arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value)) }
+	if m.site == gateways {
+		set("cluster", c.LayoutPath())
+		set("region", m.served())
+		set("http", m.http)
+		set("grpc", m.grpc)
+		if s.TLS {
+			set("certs", c.path("certs", m.name))
+		}
+		if s.Memory != "" {
+			set("memory", s.Memory)
+		}
+		return append([]string{"gateway"}, arguments...)
+	}
 	set("name", m.name)
 	set("cluster", s.Name)
 	set("peer", m.peer)

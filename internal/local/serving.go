@@ -36,7 +36,7 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 		return err
 	}
 	defer client.CloseIdleConnections()
-	processes := layout.Servers()
+	processes := layout.Processes()
 	var asked []clusterfile.Node
 	for _, nodes := range layout.Regions {
 		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)

@@ -4,16 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/local/link"
 )
 
-// The sites, and the one process that is at none.
+// The sites, and the processes that are at none. Gateways are clients, so no fault of a region or of the link touches them.
 const (
 	east     = "east"
 	west     = "west"
 	witness  = "witness"
 	linkName = "link"
+	gateways = "gateways"
 )
 
 // Ports is how many ports a cluster may use, from its base port up. A node has three in a row.
@@ -24,6 +26,7 @@ const MostNodes = 150
 
 const (
 	westPorts    = 3 * MostNodes
+	gatewayPorts = 980
 	witnessPorts = 990
 	linkPort     = Ports - 1
 )
@@ -36,11 +39,18 @@ type state struct {
 	Blocks []link.Block
 }
 
-// member is a node or the witness.
+// member is a node, the witness or a gateway.
 type member struct {
 	name, site       string
 	http, grpc, peer string
 }
+
+const gatewayPrefix = "gateway-"
+
+func (m member) isNode() bool { return m.site == east || m.site == west }
+
+// served returns the region of a gateway.
+func (m member) served() string { return strings.TrimPrefix(m.name, gatewayPrefix) }
 
 func (s *state) address(port int) string { return fmt.Sprintf("127.0.0.1:%d", s.BasePort+port) }
 
@@ -60,6 +70,12 @@ func (s *state) members() []member {
 	members := slices.Concat(s.region(east), s.region(west))
 	if !s.NoWitness {
 		members = append(members, member{name: witness, site: witness, http: s.address(witnessPorts), peer: s.address(witnessPorts + 1)})
+	}
+	if s.Gateways {
+		for i, region := range []string{east, west} {
+			port := gatewayPorts + 2*i
+			members = append(members, member{name: gatewayPrefix + region, site: gateways, http: s.address(port), grpc: s.address(port + 1)})
+		}
 	}
 	return members
 }

@@ -34,6 +34,8 @@ type Options struct {
 	ManualFailover bool
 	// TLS is for clients. Peers always use it.
 	TLS bool
+	// Gateways starts one for each region.
+	Gateways bool
 	// Partitionable sends the traffic inside a region through the link too, so that Block can stop it.
 	Partitionable bool
 	// Zones is how many zones each region's nodes are dealt into, in turn. By default they have none.
@@ -137,7 +139,7 @@ func (c *Cluster) checkDown(*state) error {
 func checkPorts(s *state) error {
 	addresses := []string{s.address(linkPort)}
 	for _, m := range s.members() {
-		addresses = append(addresses, m.http, cmp.Or(m.grpc, m.http), m.peer)
+		addresses = append(addresses, m.http, cmp.Or(m.grpc, m.http), cmp.Or(m.peer, m.http))
 	}
 	for _, address := range addresses {
 		if taken, err := net.DialTimeout("tcp", address, time.Second); err == nil {
@@ -156,10 +158,15 @@ func (c *Cluster) issueMissing(s *state) error {
 	}
 	sites := map[string]machine.Site{east: machine.East, west: machine.West, witness: machine.Witness}
 	for _, m := range s.members() {
-		if _, err := certs.Load(c.path("certs", m.name)); err == nil {
+		if _, err := certs.LoadServer(c.path("certs", m.name)); err == nil {
 			continue
 		}
-		if _, err := authority.Issue(certs.Identity{Cluster: s.Name, Site: sites[m.site], Name: m.name}); err != nil {
+		if m.site == gateways {
+			_, err = authority.IssueGateway(m.name)
+		} else {
+			_, err = authority.Issue(certs.Identity{Cluster: s.Name, Site: sites[m.site], Name: m.name})
+		}
+		if err != nil {
 			return err
 		}
 	}

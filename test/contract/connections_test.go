@@ -19,7 +19,7 @@ import (
 // TestSlowClients takes as long as the time that a client is given.
 func TestSlowClients(test *testing.T) {
 	test.Parallel()
-	t := trial{test, harness.Start(test, local.Options{Shards: shards}), "slow"}
+	t := trial{T: test, cluster: harness.Start(test, local.Options{Shards: shards}), tenant: "slow"}
 	t.create("east")
 	node := t.cluster.Node("east-0")
 	web := strings.TrimPrefix(node.HTTP, "http://")
@@ -51,7 +51,7 @@ func TestSlowClients(test *testing.T) {
 
 func TestTLS(test *testing.T) {
 	test.Parallel()
-	t := trial{test, harness.Start(test, local.Options{Shards: shards, TLS: true}), "secure"}
+	t := trial{T: test, cluster: harness.Start(test, local.Options{Shards: shards, TLS: true}), tenant: "secure"}
 	t.create("east")
 	layout, err := t.cluster.Layout()
 	t.cluster.Must(err)

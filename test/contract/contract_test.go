@@ -13,11 +13,18 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-func TestContract(t *testing.T) {
+func TestContract(t *testing.T) { testContract(t, local.Options{Shards: shards}) }
+
+// TestContractThroughGateways sends to a region's gateway whatever TestContract sends to one of its nodes.
+func TestContractThroughGateways(t *testing.T) {
+	testContract(t, local.Options{Shards: shards, Gateways: true})
+}
+
+func testContract(t *testing.T, options local.Options) {
 	t.Parallel()
-	cluster := harness.Start(t, local.Options{Shards: shards})
+	cluster := harness.Start(t, options)
 	run := func(name string, test func(trial)) {
-		t.Run(name, func(t *testing.T) { test(trial{t, cluster, name}) })
+		t.Run(name, func(t *testing.T) { test(trial{T: t, cluster: cluster, tenant: name, viaGateways: options.Gateways}) })
 	}
 	run("tenants", testTenants)
 	run("records", testRecords)
@@ -33,7 +40,9 @@ func TestContract(t *testing.T) {
 	run("open-routes", testOpenRoutes)
 	run("bad-input", testBadInput)
 	run("roles", testRoles)
-	run("cut", testCut)
+	if !options.Gateways { // They reach both regions, and go around a cut: see test/gateway.
+		run("cut", testCut)
+	}
 	run("credentials", testCredentials)
 	run("restart", testRestart)
 }
@@ -49,13 +58,17 @@ var (
 // trial is one test, with a tenant's name of its own.
 type trial struct {
 	*testing.T
-	cluster *harness.Cluster
-	tenant  string
+	cluster     *harness.Cluster
+	tenant      string
+	viaGateways bool
 }
 
 // do is harness.Cluster.Do with "METHOD PATH" in one, where ~ stands for the path of the trial's tenant.
 func (t trial) do(node, request, body string, headers ...string) reply {
 	t.Helper()
+	if region, _, isNode := strings.Cut(node, "-"); isNode && t.viaGateways {
+		node = "gateway-" + region
+	}
 	method, path, _ := strings.Cut(request, " ")
 	answer := t.cluster.Do(node, method, strings.Replace(path, "~", "/v1/tenants/"+t.tenant, 1), body, headers...)
 	if answer.Err != nil {
@@ -78,8 +91,10 @@ func (t trial) everywhere(nodes []string, request string, status int, headers ..
 	}
 }
 
+// until waits for the node itself, since a gateway may ask any.
 func (t trial) until(node, request string, holds func(reply) bool, headers ...string) (r reply) {
 	t.Helper()
+	t.viaGateways = false
 	harness.Eventually(t, request+" at "+node, func() error {
 		r = t.do(node, request, "", headers...)
 		if !holds(r) {

@@ -92,7 +92,7 @@ func testCredentials(t trial) {
 
 func TestARestartedRegionRefusesATokenRevokedWhileItWasDown(test *testing.T) {
 	test.Parallel()
-	t := trial{test, harness.Start(test, local.Options{Shards: shards}), "returning"}
+	t := trial{T: test, cluster: harness.Start(test, local.Options{Shards: shards}), tenant: "returning"}
 	t.create("west")
 	good, stolen := t.issue("good", `{"role": "application"}`, nodes), t.issue("stolen", `{"role": "application"}`, nodes)
 	t.cluster.Must(t.cluster.Stop("east"))

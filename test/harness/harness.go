@@ -119,7 +119,7 @@ func (c *Cluster) Must(err error) {
 	}
 }
 
-// Node returns a node, or the witness, as cluster.json has it now.
+// Node returns a node, the witness or a gateway, as cluster.json has it now.
 func (c *Cluster) Node(name string) clusterfile.Node {
 	c.t.Helper()
 	n, err := c.find(name)

@@ -53,7 +53,7 @@ func (c *Cluster) find(name string) (clusterfile.Node, error) {
 	if err != nil {
 		return clusterfile.Node{}, err
 	}
-	for _, n := range layout.Servers() {
+	for _, n := range layout.Processes() {
 		if n.Name == name {
 			return n, nil
 		}
