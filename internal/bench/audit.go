@@ -28,14 +28,13 @@ func (r *run) audit(ctx context.Context) error {
 	if err := r.await(ctx, "for the last answers", func() bool { return r.unanswered.Load() == 0 }); err != nil {
 		return err
 	}
-	// A status may be older than the last write, so rest must last for a few.
-	calm := 0
+	// A status may be older than the last write, so rest must last until there has been another.
+	restless := r.now()
 	if err := r.await(ctx, "for both regions to serve and catch up", func() bool {
-		calm++
 		if !r.atRest(pb.East) || !r.atRest(pb.West) {
-			calm = 0
+			restless = r.now()
 		}
-		return calm > 3
+		return r.now()-restless > r.watchGap()+2*statusGap
 	}); err != nil {
 		return err
 	}

@@ -14,9 +14,13 @@ const (
 )
 
 // watch follows a region's status, for the report and the operator's orders. Buyers never look at it.
+//
+// Each question is put to every node. Part 0 times the faults by the answers, so it asks often. The others together
+// ask no more than three such parts would, or a run with many parts would measure its own questions.
 func (r *run) watch(ctx context.Context, region pb.Region) {
 	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
-	for due := r.now(); r.sleepUntil(ctx, due); due = max(due+statusGap, r.now()) {
+	first := r.now() + r.watchGap()*time.Duration(r.Part)/time.Duration(r.Parts)
+	for due := first; r.sleepUntil(ctx, due); due = max(due+r.watchGap(), r.now()) {
 		status := r.ask(ctx, region, statusTimeout, request).Response.GetStatus()
 		if ctx.Err() != nil {
 			return
@@ -26,6 +30,14 @@ func (r *run) watch(ctx context.Context, region pb.Region) {
 			r.keep(region, status)
 		}
 	}
+}
+
+// watchGap is the time between this part's questions for a region's status.
+func (r *run) watchGap() time.Duration {
+	if r.Part == 0 {
+		return statusGap
+	}
+	return statusGap * time.Duration(max(r.Parts/4, 1))
 }
 
 // up reports whether a region was serving, and not deposed, when it was last asked.
