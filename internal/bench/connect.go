@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/workload"
@@ -42,6 +44,49 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	return func() {
 		target.Close()
 		http.CloseIdleConnections()
+	}, nil
+}
+
+// UseGateways has the buyers of each region send everything to that region's gateway in a cluster.json, with the
+// Go client or as plain HTTP.
+func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect func(), err error) {
+	layout, err := clusterfile.Read(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	east, west := layout.Gateways[pb.East.Name()], layout.Gateways[pb.West.Name()]
+	if east.HTTP == "" || west.HTTP == "" {
+		return nil, fmt.Errorf(`%s must list a gateway for each region under "gateways"`, clusterFile)
+	}
+	tls, err := layout.TLS()
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(east.HTTP, "http://") { // as one on the same machine may be, in front of nodes with TLS
+		tls = nil
+	}
+	web := newHTTPTarget(east.HTTP, west.HTTP, layout.Token, tls)
+	meters := map[string]*scraper{
+		east.Name: newScraper(web.client, []clusterfile.Node{east}), west.Name: newScraper(web.client, []clusterfile.Node{west}),
+	}
+	c.GatewayMeter = func(ctx context.Context) map[string]float64 {
+		used := map[string]float64{}
+		for name, gateway := range meters {
+			used[name], _ = gateway.meter(ctx)
+		}
+		return used
+	}
+	if c.Buyers = web; plainHTTP {
+		return web.client.CloseIdleConnections, nil
+	}
+	buyers, err := client.New(client.Config{East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls})
+	if err != nil {
+		return nil, err
+	}
+	c.Buyers = buyers
+	return func() {
+		buyers.Close()
+		web.client.CloseIdleConnections()
 	}, nil
 }
 

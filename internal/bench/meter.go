@@ -9,6 +9,26 @@ import (
 
 const meterGap = time.Second
 
+// meterGateways returns the cores that each gateway kept busy in each phase. Every part asks its own gateways, so
+// it asks only as a phase ends, and the parts take turns over the last tenth of it.
+func (r *run) meterGateways(ctx context.Context, plans []*plan) map[string][]float64 {
+	cores := map[string][]float64{}
+	ahead := func(p *plan) time.Duration {
+		return (p.to - p.from) / 10 * time.Duration(r.Part) / time.Duration(r.Parts)
+	}
+	r.sleepUntil(ctx, 0)
+	since, before := r.now(), r.GatewayMeter(ctx)
+	for _, p := range plans {
+		r.sleepUntil(ctx, p.to-ahead(p))
+		now, used := r.now(), r.GatewayMeter(ctx)
+		for name := range used {
+			cores[name] = append(cores[name], (used[name]-before[name])/(now-since).Seconds())
+		}
+		since, before = now, used
+	}
+	return cores
+}
+
 // meter samples what the servers use, on the second.
 func (r *run) meter(ctx context.Context) {
 	var before float64

@@ -43,6 +43,10 @@ type Target interface{ Send(client.Call) }
 type Config struct {
 	Workload *workload.Workload
 	Target   Target
+	// Buyers, if set, takes the phases' reads and writes. Target still loads, watches and audits.
+	Buyers Target
+	// GatewayMeter, if set, returns the CPU time that each gateway of this generator has used, by its name.
+	GatewayMeter func(context.Context) map[string]float64
 	// TwoSites says that the cluster has no witness.
 	TwoSites bool
 	// Inflict carries out the events of links and processes, unless they are left to someone else.
@@ -77,6 +81,9 @@ type run struct {
 
 func newRun(c Config) *run {
 	c.Parts = max(c.Parts, 1)
+	if c.Buyers == nil {
+		c.Buyers = c.Target
+	}
 	return &run{
 		Config: c, id: cmp.Or(rand.Uint32(), 1), fresh: make(chan freshWrite),
 		raw: results.Raw{Workload: c.Workload, Parts: c.Parts, ExternalFaults: c.ExternalFaults},
@@ -134,11 +141,14 @@ func (r *run) drive(ctx context.Context, plans []*plan) error {
 			stopTraffic(err)
 		}
 	})
-	for range max(lagProbes/r.Parts, 2) {
+	for probe := r.Part; probe < lagProbes; probe += r.Parts {
 		followers.Go(func() { r.probeLag(ending) })
 	}
 
 	generator := results.Generator{Part: r.Part, Cores: runtime.GOMAXPROCS(0)}
+	if r.GatewayMeter != nil {
+		followers.Go(func() { generator.Gateways = r.meterGateways(ending, plans) })
+	}
 	for _, p := range plans {
 		r.sleepUntil(traffic, p.from)
 		before := usage.CPU()

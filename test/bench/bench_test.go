@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -57,6 +58,30 @@ func TestASecondRunReusesTheData(t *testing.T) {
 			p.BatchMs.Count == 0 || p.SingleWriteMs.Count+p.BatchMs.Count != p.WriteMs.Count || p.ListMs.Count == 0 || p.LagMs.Count == 0 {
 			t.Errorf("not everything was measured and judged: %+v", report)
 		}
+	}
+}
+
+func TestBuyersGoThroughGatewaysAndATakeover(t *testing.T) {
+	t.Parallel()
+	for name, plainHTTP := range map[string]bool{"the Go client": false, "plain HTTP": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, local.Options{TLS: true, Gateways: true})
+			config := connect(t, c, `{"name": "fleet", "tenants": 10, "records_per_tenant": 30, "phases": [
+				{"seconds": 2, "writes_per_s": 200, "reads_per_s": 500, "retry_share": 0.1},
+				{"seconds": 9, "writes_per_s": 50, "reads_per_s": 100, "events": [{"at_s": 1, "do": "kill_region", "region": "east"}]}]}`)
+			disconnect, err := config.UseGateways(c.LayoutPath(), plainHTTP)
+			c.Must(err)
+			defer disconnect()
+			report := passes(t, config)
+			p := report.Phases[0]
+			if p.GatewayCoresBusy == 0 || p.BatchMs.Count == 0 || p.ListMs.Count == 0 || p.NotFoundShare == 0 || len(report.Takeovers) != 1 {
+				t.Errorf("not everything was measured and judged: %+v", report)
+			}
+			if !strings.Contains(c.Do("gateway-west", "GET", "/metrics", "").Body, `homeport_request_duration_seconds_count{operation="list"`) {
+				t.Error("no list went through the gateway")
+			}
+		})
 	}
 }
 

@@ -42,6 +42,8 @@ type Generator struct {
 	// CoresBusy is by phase.
 	CoresBusy       []float64 `json:"cores_busy"`
 	PeakMemoryBytes uint64    `json:"peak_memory_bytes"`
+	// Gateways has the cores that each of its gateways kept busy, by name and then by phase. Parts may share a gateway.
+	Gateways map[string][]float64 `json:"gateways,omitempty"`
 }
 
 // Verdict is whether the answers were right.

@@ -47,6 +47,7 @@ type Phase struct {
 
 	ServerCoresBusy     float64 `json:"server_cores_busy"`
 	ServerMicrosPerOp   float64 `json:"server_cpu_us_per_op"`
+	GatewayCoresBusy    float64 `json:"gateway_cores_busy,omitempty"`
 	PeakNodeMemoryBytes uint64  `json:"peak_node_memory_bytes"`
 
 	WriteMs        Percentiles `json:"write_ms"`
@@ -152,7 +153,13 @@ func (r *Raw) count(p *Phase, seconds []Second) {
 // judgeGenerators says whether the generators' own delay could be a large part of what they measured.
 func (r *Raw) judgeGenerators(p *Phase, phase int) {
 	const busyShare, lateMs, lateShare = 0.8, 1.0, 0.25
+	counted := map[string]bool{}
 	for _, g := range r.Generators {
+		for name, cores := range g.Gateways {
+			if !counted[name] {
+				counted[name], p.GatewayCoresBusy = true, p.GatewayCoresBusy+cores[phase]
+			}
+		}
 		p.GeneratorCoresBusy += g.CoresBusy[phase]
 		if g.CoresBusy[phase] > busyShare*float64(g.Cores) {
 			p.GeneratorBottleneck = fmt.Sprintf("part %d kept %.1f of its %d cores busy", g.Part, g.CoresBusy[phase], g.Cores)

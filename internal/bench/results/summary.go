@@ -58,6 +58,9 @@ func (p *Phase) summarize(w io.Writer) {
 	fmt.Fprintf(w, "  Missed %.4f%%%s; refused as promised %.2f%%%s.\n", 100*p.FailedShare, counts(p.Misses), 100*p.RefusedShare, counts(p.Refusals))
 	fmt.Fprintf(w, "  %.1f%% of writes failed their condition, and %.1f%% of reads found nothing. The generator used %.2f cores.\n",
 		100*p.ConditionFailedShare, 100*p.NotFoundShare, p.GeneratorCoresBusy)
+	if p.GatewayCoresBusy > 0 {
+		fmt.Fprintf(w, "  The gateways used %.2f cores.\n", p.GatewayCoresBusy)
+	}
 	if p.GeneratorBottleneck != "" {
 		fmt.Fprintf(w, "  THE GENERATOR WAS A BOTTLENECK: %s. Give it more cores, or more machines with --part.\n", p.GeneratorBottleneck)
 	}
