@@ -3,6 +3,7 @@ package homeportv1
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,4 +83,9 @@ func (r *Request) Expired(waited time.Duration) bool {
 func (r *Response) Message() proto.Message {
 	envelope := r.ProtoReflect()
 	return envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().ByName("body"))).Message().Interface()
+}
+
+// OnlyDeletes reports whether a commit deletes records and puts none. It is false of nil.
+func (c *CommitRequest) OnlyDeletes() bool {
+	return c != nil && !slices.ContainsFunc(c.Ops, func(op *Op) bool { return len(op.Value) > 0 })
 }

@@ -13,8 +13,9 @@ import (
 const (
 	// Past so many times its share of memory, shards apply nothing until checkpoints have caught up.
 	mostUnsavedShares = 4
-	// longestUnsaved bounds how long a quiet copy's deletions take to free the disk.
-	longestUnsaved = 60 * second
+	// longestUnsaved bounds how long a quiet copy's deletions take to free the disk. A full disk cannot wait that long.
+	longestUnsaved       = 60 * second
+	longestUnsavedIfFull = 2 * second
 )
 
 // unsavedShare is how much the copies of a node may hold in memory before one is saved.
@@ -97,9 +98,13 @@ func (h *Host) saveLargest() {
 }
 
 func (h *Host) saveStale() {
-	stale := func(g *Group) bool { return h.now > g.sealed.at+longestUnsaved && g.unsealed() > 0 }
-	if i := slices.IndexFunc(h.sorted, stale); i >= 0 && !h.saving {
-		h.save(h.sorted[i])
+	longest := longestUnsaved
+	if h.pressure.Load().DiskFull {
+		longest = longestUnsavedIfFull
+	}
+	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool { return h.now <= g.sealed.at+longest || g.unsealed() == 0 })
+	if len(stale) > 0 && !h.saving {
+		h.save(slices.MinFunc(stale, func(a, b *Group) int { return cmp.Compare(a.sealed.at, b.sealed.at) }))
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 
 const (
 	// spareSegments is how many a space may have however little is live. Each is an open file.
-	spareSegments = 16
+	spareSegments                 = 16
+	leastTolerance, mostTolerance = 1.0 / 128, 1.0 / 3
 	// fileBytes is how much garbage it is worth to be rid of a file, in choosing victims.
 	fileBytes = 64 << 10
 	// oldestSeconds is the age at which a segment is emptied however full it is. Dead bytes are never copied, so
@@ -31,22 +32,22 @@ type conditions struct {
 	tolerance float64
 }
 
-// conditions tolerate a third while half the disk is free, and less as it fills, as it does in a long cut.
+// conditions tolerate a third while half the disk is free, and less as it fills, as it does in a long cut. So
+// garbage stays below what is free, and most of what is deleted from a full disk comes back.
 func (st *Store) conditions() conditions {
-	const least, most = 1.0 / 16, 1.0 / 3
 	disk, err := st.fs.GetDiskUsage(st.dir)
 	if err != nil || disk.TotalBytes == 0 {
-		return conditions{st.wall().Unix(), math.MaxInt64, most}
+		return conditions{st.wall().Unix(), math.MaxInt64, mostTolerance}
 	}
 	free := float64(disk.AvailBytes) / float64(disk.TotalBytes)
-	return conditions{st.wall().Unix(), int64(disk.AvailBytes), min(max(2*free*most, least), most)}
+	return conditions{st.wall().Unix(), int64(disk.AvailBytes), min(max(2*free*mostTolerance, leastTolerance), mostTolerance)}
 }
 
 // age counts a segment from the future as old too, or one that a wrong calendar had dated would never be.
 func (c conditions) age(s segment) int64 { return max(c.now-s.made, s.made-c.now) }
 
 func (v *version) toleratedGarbage(c conditions) int64 {
-	return int64(float64(v.live)*c.tolerance) + v.space.store.tuning.spareBytes
+	return int64(c.tolerance * (float64(v.live) + float64(v.space.store.tuning.spareBytes)/mostTolerance))
 }
 
 func (v *version) toleratedSegments() int { return spareSegments + int(v.live/v.smallSegmentBytes()) }
@@ -77,7 +78,8 @@ func (v *version) victims(c conditions) map[uint64]bool {
 	slices.SortStableFunc(numbers, func(a, b uint64) int { return cmp.Compare(gain(b), gain(a)) })
 
 	victims, garbage := map[uint64]bool{}, v.size-v.live
-	budget := min(max(v.live/6, 2*segmentBytes), c.freeBytes/8)
+	// However full the disk is, a sweep that has room for one segment takes it, or nothing could free the disk.
+	budget := min(max(v.live/6, 2*segmentBytes), max(c.freeBytes/8, min(c.freeBytes/2, segmentBytes)))
 	for _, number := range numbers {
 		s := v.segments[number]
 		wasteful := garbage > v.toleratedGarbage(c)/2 && float64(s.size-s.live) > float64(s.live)*c.tolerance/2
