@@ -146,8 +146,9 @@ func (c *Core) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Re
 // Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
 func (c *Core) Soon(f func()) { c.router.Soon(f) }
 
-// Ready reports whether the node knows its place and all its copies can vote. Safe from any goroutine.
-func (c *Core) Ready() bool { return c.directory.Near() != nil && c.host.Ready() }
+// Ready reports whether the node has a current replica of every group that it should hold, so that another
+// node may be stopped. Safe from any goroutine.
+func (c *Core) Ready() bool { return c.directory.KnowsPlace() && c.host.Ready() }
 
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }

@@ -112,6 +112,7 @@ func (s sink) region(status *pb.StatusResponse) {
 	s.gauge("homeport_region_stranded_complete", "0 while the counts of stranded writes and creations are only lower bounds.", truth(status.StrandedComplete))
 	s.gauge("homeport_region_losses_open", "Possible losses of acknowledged writes that no operator has cleared.", float64(status.LossesOpen))
 	s.gauge("homeport_region_shards_silent", "Shards whose leader did not report.", float64(status.ShardsSilent))
+	s.gauge("homeport_region_shards_stalled", "Shards whose leader cannot commit writes.", float64(status.ShardsStalled))
 	s.gauge("homeport_region_link_up", "1 while the other region is in contact.", truth(status.Link.GetUp()))
 	s.gauge("homeport_region_lag_seconds", "How far behind the other region this one is, at most; +Inf if that is unknown.", seconds(status.Link.GetLagSeconds()))
 	s.gauge("homeport_region_catching_up", "1 from the region's return from an outage until its lag is normal.", truth(status.CatchingUp))
@@ -143,14 +144,14 @@ func (s sink) node(v *core.Vitals) {
 		}
 	}
 	for _, c := range v.Copies {
-		if !c.Status.Ready {
+		if c.Behind {
 			behind++
 		}
 	}
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
 	s.gauge("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
-	s.gauge("homeport_copies_behind", "Those that are still catching up.", float64(behind))
+	s.gauge("homeport_copies_behind", "Those that are not current, or do not vote yet.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
 	s.gauge("homeport_shards_halted", "Those that stopped on a log entry that broke a tenant's order.", float64(halted))
 	s.gauge("homeport_store_stalled", "1 while syncs hang or are very slow.", truth(v.Pressure.Stalled))

@@ -40,11 +40,12 @@ const drainWait = 3 * time.Second
 
 type node struct {
 	*base
-	config  Config
-	region  pb.Region
-	token   string
-	traffic traffic
-	core    atomic.Pointer[core.Core]
+	config   Config
+	region   pb.Region
+	token    string
+	traffic  traffic
+	core     atomic.Pointer[core.Core]
+	wasReady atomic.Bool
 }
 
 // Run is a node's process. It returns when ctx ends.
@@ -126,7 +127,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 // debt says how far the store's compactions are behind, which decides how much they yield to clients.
 // A node that is starting has no clients, so they run flat out.
 func (n *node) debt() int {
-	if running := n.core.Load(); running != nil && running.Ready() {
+	if running := n.core.Load(); running != nil && (n.wasReady.Load() || running.Ready()) {
+		n.wasReady.Store(true)
 		return running.Pressure().Debt
 	}
 	return math.MaxInt

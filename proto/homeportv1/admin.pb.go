@@ -1381,8 +1381,12 @@ type StatusResponse struct {
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
 	// False while stranded_open and creations_open are only lower bounds.
 	StrandedComplete bool `protobuf:"varint,33,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replicas that are not current, on the nodes that reported. Stop no node while there are any.
+	CopiesBehind uint32 `protobuf:"varint,60,opt,name=copies_behind,json=copiesBehind,proto3" json:"copies_behind,omitempty"`
+	// Shards that have a leader, but whose writes wait for a second replica.
+	ShardsStalled uint32 `protobuf:"varint,61,opt,name=shards_stalled,json=shardsStalled,proto3" json:"shards_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1569,6 +1573,20 @@ func (x *StatusResponse) GetStrandedComplete() bool {
 	return false
 }
 
+func (x *StatusResponse) GetCopiesBehind() uint32 {
+	if x != nil {
+		return x.CopiesBehind
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetShardsStalled() uint32 {
+	if x != nil {
+		return x.ShardsStalled
+	}
+	return 0
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1685,8 +1703,10 @@ type ShardStatus struct {
 	StrandedComplete      bool     `protobuf:"varint,33,opt,name=stranded_complete,json=strandedComplete,proto3" json:"stranded_complete,omitempty"`
 	TenantsInTransit      uint64   `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Its leader has writes to commit, and has committed none for three seconds.
+	Stalled       bool `protobuf:"varint,61,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1885,6 +1905,13 @@ func (x *ShardStatus) GetTenantsInTransitNames() []string {
 		return x.TenantsInTransitNames
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -3559,7 +3586,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc2\x06\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x8e\a\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3586,7 +3613,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"catchingUp\x12,\n" +
 	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
 	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12+\n" +
-	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\"\xa9\x01\n" +
+	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12#\n" +
+	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12%\n" +
+	"\x0eshards_stalled\x18= \x01(\rR\rshardsStalled\"\xa9\x01\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
@@ -3594,7 +3623,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xbd\x06\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xd7\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3623,7 +3652,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x10catch_up_seconds\x18\x15 \x01(\x01R\x0ecatchUpSeconds\x12+\n" +
 	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12,\n" +
 	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
-	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\"\xef\x01\n" +
+	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12\x18\n" +
+	"\astalled\x18= \x01(\bR\astalled\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

@@ -442,6 +442,8 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	r.CatchingUp = m.CatchingUp
 	r.TenantsInTransit = m.TenantsInTransit
 	r.StrandedComplete = m.StrandedComplete
+	r.CopiesBehind = m.CopiesBehind
+	r.ShardsStalled = m.ShardsStalled
 	if rhs := m.Alarms; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -531,6 +533,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.CatchUpSeconds = m.CatchUpSeconds
 	r.StrandedComplete = m.StrandedComplete
 	r.TenantsInTransit = m.TenantsInTransit
+	r.Stalled = m.Stalled
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2203,6 +2206,20 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardsStalled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsStalled))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.CopiesBehind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesBehind))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CreationsOpen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationsOpen))
 		i--
@@ -2474,6 +2491,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.CreationsOpen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationsOpen))
@@ -4581,6 +4610,12 @@ func (m *StatusResponse) SizeVT() (n int) {
 	if m.CreationsOpen != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationsOpen))
 	}
+	if m.CopiesBehind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiesBehind))
+	}
+	if m.ShardsStalled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardsStalled))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4693,6 +4728,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.CreationsOpen != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationsOpen))
+	}
+	if m.Stalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8479,6 +8517,44 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesBehind", wireType)
+			}
+			m.CopiesBehind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesBehind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsStalled", wireType)
+			}
+			m.ShardsStalled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsStalled |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9150,6 +9226,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15817,6 +15913,44 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesBehind", wireType)
+			}
+			m.CopiesBehind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesBehind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsStalled", wireType)
+			}
+			m.ShardsStalled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsStalled |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16504,6 +16638,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -131,7 +131,9 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 // place tells the host of every placement that has changed.
 func (a *agent) place() {
 	a.obeyed = a.near.edition
+	unsure := false
 	for _, g := range a.near.chart.Groups {
+		unsure = unsure || g.Unsure && slices.Contains(g.Nodes, a.name)
 		nodes := g.Nodes
 		if replica.GroupID(g.Id) == replica.DirectoryGroup {
 			// A change of steward costs every node a new session, so whoever leads may stay.
@@ -142,6 +144,7 @@ func (a *agent) place() {
 			a.host.Place(replica.GroupID(g.Id), nodes)
 		}
 	}
+	a.knowsPlace.Store(!unsure)
 }
 
 // takeStock brings the holdings up to date, and reports whether they changed.
@@ -164,7 +167,7 @@ func (a *agent) takeStock() bool {
 	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed}
 	for _, c := range copies {
 		a.holdings.Copies = append(a.holdings.Copies, &directorypb.Copy{
-			Group: uint32(c.ID), Ready: c.Status.Ready, Leading: c.Status.Leading, Settled: c.Settled,
+			Group: uint32(c.ID), Ready: c.Status.Ready && !c.Behind, Leading: c.Status.Leading, Settled: c.Settled,
 			RaftTerm: c.Status.RaftTerm, Voters: slices.Clone(c.Voters),
 		})
 	}
@@ -172,7 +175,7 @@ func (a *agent) takeStock() bool {
 }
 
 func sameCopy(a replica.CopyReport, b *directorypb.Copy) bool {
-	return uint32(a.ID) == b.Group && a.Status.Ready == b.Ready && a.Status.Leading == b.Leading &&
+	return uint32(a.ID) == b.Group && (a.Status.Ready && !a.Behind) == b.Ready && a.Status.Leading == b.Leading &&
 		a.Settled == b.Settled && a.Status.RaftTerm == b.RaftTerm && slices.Equal(a.Voters, b.Voters)
 }
 

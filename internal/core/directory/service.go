@@ -57,14 +57,15 @@ type Service struct {
 	host       *replica.Host
 	started    machine.Instant
 
-	near, far feed
-	view      atomic.Pointer[view]
-	saved     chartFile
-	agent     agent
-	convener  convener
-	state     *state // nil without a copy
-	status    replica.Status
-	steward   *steward // nil unless leading
+	near, far  feed
+	view       atomic.Pointer[view]
+	knowsPlace atomic.Bool
+	saved      chartFile
+	agent      agent
+	convener   convener
+	state      *state // nil without a copy
+	status     replica.Status
+	steward    *steward // nil unless leading
 
 	// See trust.go. The first two are Instants.
 	trustedUntil, ranAt atomic.Int64

@@ -12,6 +12,10 @@ type view struct {
 // Near returns this region's atlas, or nil before the node has heard. Safe from any goroutine.
 func (s *Service) Near() *Atlas { return s.view.Load().near }
 
+// KnowsPlace reports whether this process has been told which groups it should hold. The chart on its disk
+// does not count, since it may be old. Safe from any goroutine.
+func (s *Service) KnowsPlace() bool { return s.knowsPlace.Load() }
+
 // Far returns the other region's atlas, or nil before the regions have met. Safe from any goroutine.
 func (s *Service) Far() *Atlas { return s.view.Load().far }
 

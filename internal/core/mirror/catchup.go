@@ -48,9 +48,10 @@ func (k *marks) draining(now machine.Instant) time.Duration {
 }
 
 func (mr *Mirror) followCatchUp(now machine.Instant) {
-	linked := mr.lease.Standing().LinkUp
+	linked, remoteCurrent := mr.lease.Standing().LinkUp, mr.RemoteIsCurrent()
 	for _, k := range mr.copies {
 		k.followReturn(now)
+		k.shard.SetReturning(k.returning && remoteCurrent)
 		if linked && k.lag(now) >= normalLag {
 			k.drainBegan = cmp.Or(k.drainBegan, now)
 		} else {

@@ -31,6 +31,7 @@ type cluster struct {
 	placements [][]string // by group
 	withheld   bool       // from nodes that start
 	blocked    map[[2]string]bool
+	memory     int64 // of each node, in bytes
 
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
@@ -49,12 +50,14 @@ type node struct {
 	owed  []int // by group: what had been applied anywhere when it started
 	// syncTime is added to all its work off the loop.
 	syncTime time.Duration
+	// diskBytes, if set, is the size that its disk reports.
+	diskBytes uint64
 }
 
 func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
 	c := &cluster{
 		World: sim.NewWorld(seed), t: t, blocked: map[[2]string]bool{}, messages: map[machine.Topic]int{},
-		history: make([][]string, groups), acknowledged: make([]int, groups),
+		history: make([][]string, groups), acknowledged: make([]int, groups), memory: 32 << 10,
 	}
 	c.Blocked = func(from, to machine.Peer) bool { return c.blocked[[2]string{from.Address, to.Address}] }
 	if *showLogs {
@@ -86,7 +89,7 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		FS: n.disk, Dir: "/data", Cluster: "test", MemoryBytes: 32 << 10,
+		FS: n.fileSystem(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}

@@ -37,7 +37,8 @@ func (g *Group) suspect() {
 	g.stopRaft()
 	g.comparison = comparison{nonce: g.host.m.Random() | 1, reports: map[string]*replicapb.Report{}}
 	g.seededIn = 0
-	g.countUnready(true)
+	g.currentUntil.Store(0)
+	g.host.readyUntil.Store(0)
 	g.wake()
 }
 

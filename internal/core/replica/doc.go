@@ -13,8 +13,9 @@
 // All groups append to one log of our own (logstore.go), and that is all that a write waits for. What
 // is applied stays in memory until a checkpoint takes it to the store (checkpoint.go): after a
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
-// checkpoints have passed them (retire.go). Snapshots are streamed into tables that replace a copy in
-// one step. A damaged copy is erased, and sent again (erase.go). A write that fails ends the
+// checkpoints have passed them (retire.go) and followers no longer need them (retain.go).
+// Snapshots are streamed into tables that replace a copy in one step, if there is room (snapshot_room.go).
+// A damaged copy is erased, and sent again (erase.go). A write that fails ends the
 // process; some room is held back, so that it can start again on a full disk (reserve.go).
 //
 // # Time
@@ -23,7 +24,8 @@
 // and elections follow from their absence (silence.go, election.go). A group is looked after, once a
 // tick, only while it has something left to do (lead.go); an idle one costs nothing. Leadership goes to the first
 // node of the placement (handover.go), unless that is slow (speed.go) or handicapped (handicap.go).
-// A roll call (rollcall.go) tells a leader when it last certainly led.
+// A roll call (rollcall.go) tells a leader when it last certainly led. Pulses also prove to each replica
+// that it is current, and a node is ready only while all its replicas are (current.go).
 //
 // # Old and empty disks
 //

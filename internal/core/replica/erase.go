@@ -57,7 +57,6 @@ func (g *Group) erase(why string) {
 			h.must(err, "erasing a copy")
 			h.remove(g)
 			h.Place(g.id, g.placement)
-			g.countUnready(false)
 		})
 	})
 }

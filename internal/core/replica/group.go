@@ -43,6 +43,7 @@ type Group struct {
 	settleErr error // why its keys lack some of what it has applied
 	sorting   bool
 
+	currency
 	comparison
 	intact     bool // the watermark proved, as it opened, that it had forgotten nothing
 	campaignAt ticks
@@ -56,7 +57,6 @@ type Group struct {
 
 	touched bool
 	awake   bool
-	unready bool // as counted by the host
 }
 
 // ID returns the group's ID. Safe from any goroutine.
@@ -174,22 +174,13 @@ func (g *Group) publish() {
 		s.Leader = g.host.name
 		s.Leading = s.Ready && g.applied.Term == g.term() && g.owed.term == 0
 	}
-	g.countUnready(!s.Ready && !g.outsider && !g.unplaced())
 	if s != g.status {
 		g.status = s
+		g.proveCurrent()
+		g.host.reviewReadiness()
 		g.wake()
 		g.state.Changed(s)
 	}
-}
-
-func (g *Group) countUnready(unready bool) {
-	switch {
-	case unready && !g.unready:
-		g.host.unready.Add(1)
-	case !unready && g.unready:
-		g.host.unready.Add(-1)
-	}
-	g.unready = unready
 }
 
 // wake has the group tended at the next tick.

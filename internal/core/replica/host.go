@@ -54,10 +54,9 @@ type Host struct {
 	proposed   proposalCount
 	respite    respite
 
-	saving       bool
-	compacting   bool
-	retiring     bool
-	keepLogUntil ticks
+	saving     bool
+	compacting bool
+	retiring   bool
 
 	groups    map[GroupID]*Group
 	sorted    []*Group // replaced, never changed, so that it can be ranged over while groups come and go
@@ -75,11 +74,12 @@ type Host struct {
 	vouchedUntil ticks
 	sending      []*outgoing
 	receiving    int // snapshots
+	warnOfRoomAt ticks
 
-	unready   atomic.Int64
-	pressure  atomic.Pointer[Pressure]
-	probing   bool
-	liveBytes map[engine.SpaceID]uint64
+	readyUntil atomic.Int64 // an Instant
+	pressure   atomic.Pointer[Pressure]
+	probing    bool
+	liveBytes  map[engine.SpaceID]uint64
 
 	// working is held for reading by work off the loop, so that Close can wait for it.
 	working sync.RWMutex
@@ -138,12 +138,15 @@ func (h *Host) Place(id GroupID, nodes []string) {
 	g.meetPeers()
 	g.nextPoll = 0
 	g.wake()
+	h.reviewReadiness()
 }
 
 // CopyReport describes one copy.
 type CopyReport struct {
 	ID     GroupID
 	Status Status
+	// Behind says that it is not current, or does not vote yet, and so keeps its node from being ready.
+	Behind bool
 	// Voters are those that this copy knows of.
 	Voters []string
 	// Settled is set on the leader, once the voters are the placement and all have caught up.
@@ -157,14 +160,11 @@ func (h *Host) Copies() []CopyReport {
 		if !g.erasing {
 			roster, _ := g.committedRoster()
 			voters := slices.Clone(roster.GetVoters())
-			reports = append(reports, CopyReport{ID: g.id, Status: g.status, Voters: voters, Settled: g.settled()})
+			reports = append(reports, CopyReport{ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled()})
 		}
 	}
 	return reports
 }
-
-// Ready reports whether every copy that should vote can. Safe from any goroutine.
-func (h *Host) Ready() bool { return h.unready.Load() == 0 }
 
 // Close tells the peers, so that they elect new leaders at once, and closes the store. Nothing may
 // read the store from then on.

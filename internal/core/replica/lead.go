@@ -16,6 +16,8 @@ const heartbeatEvery = 2 // ticks, while some follower lacks something
 // leadership is what a copy keeps for one term as leader.
 type leadership struct {
 	followers map[string]*follower
+	// reached is, by node, the entry after which the log is kept for it. It outlasts the node's restart. See retain.go.
+	reached   map[string]uint64
 	restarted bool // it has proposed a Restart
 	branched  bool // it has proposed a Branch, or needs none
 
@@ -26,6 +28,10 @@ type leadership struct {
 
 	// mark is the commit index of the tick before last. A follower that has it is caught up.
 	mark, nextMark uint64
+
+	// waitingSince is since when the commit index has stood at waitingAt, short of the log's end, or zero.
+	waitingSince machine.Instant
+	waitingAt    uint64
 
 	successor  *peer // to whom it is handing over
 	handOverBy ticks
@@ -39,6 +45,8 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
+	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
+	sentWhole bool
 	// followedAt is when the latest roll call that it answered was made.
 	followedAt machine.Instant
 	rivalry
@@ -47,7 +55,10 @@ type follower struct {
 func (g *Group) beginLeadership() {
 	g.logger().Debug("leading", "term", g.term())
 	last := g.log.last().index
-	g.lead = &leadership{followers: map[string]*follower{}, mark: last, nextMark: last}
+	g.lead = &leadership{followers: map[string]*follower{}, mark: last, nextMark: last, reached: map[string]uint64{}}
+	for _, node := range g.others() {
+		g.lead.reached[node] = g.log.head.Commit // a guess, which is right for a leader that has just stopped
+	}
 	g.lead.branched = g.invitedTo == g.term() // it has its predecessor's whole log
 }
 
@@ -216,5 +227,5 @@ func (g *Group) settled() bool {
 	if g.lead == nil || !g.status.Leading || !g.asPlaced() || g.rosterSync > g.host.syncer.durable {
 		return false
 	}
-	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) })
+	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) || !g.knownCurrent(node) })
 }

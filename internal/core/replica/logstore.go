@@ -44,6 +44,7 @@ type logStore struct {
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
 	fresh    int        // bytes appended since segments were last retired
+	appended int64      // bytes, since it was opened
 
 	spares []*segment // oldest first; only a sync touches them
 }
@@ -123,6 +124,7 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 	at := location{last.number, last.size, uint32(len(record))}
 	last.size += at.size
 	s.fresh += len(record)
+	s.appended += int64(len(record))
 	return at
 }
 

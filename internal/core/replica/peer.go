@@ -29,6 +29,7 @@ type peer struct {
 	resting     bool
 	turnaround  time.Duration
 	handicaps   map[GroupID]uint32
+	standings   standings
 	steadySince ticks // when it last came up, or stalled
 
 	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
@@ -84,6 +85,7 @@ func (g *Group) meetPeers() {
 func (h *Host) tendPeers() {
 	if h.now%pulseEvery == 0 {
 		h.weighHandicaps()
+		h.reviewCurrency()
 	}
 	for _, p := range h.peerList {
 		if p.heard && (p.overdue(h.now) || p.unused()) {
@@ -115,8 +117,9 @@ func (p *peer) pulse() {
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Resting: h.resting(), Farewell: h.closed}
 	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
+	pulse.Clock = int64(h.m.Now())
 	if p.heard && !p.clogged {
-		pulse.Hears = p.life
+		pulse.Hears, pulse.Echo, pulse.Standings = p.life, int64(p.standings.clock), h.standingsFor(p)
 	}
 	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
 }
@@ -144,6 +147,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	}
 	p.turnaround, p.resting = time.Duration(pulse.TurnaroundUs)*time.Microsecond, pulse.Resting
 	p.hearHandicaps(pulse.Handicaps)
+	p.hearStandings(&pulse)
 	p.address, p.stalled = from.Peer, pulse.Stalled
 
 	wasSilent := !p.heard

@@ -8,7 +8,7 @@ import (
 
 // Pressure is how the node's disk is coping.
 type Pressure struct {
-	// DiskFull comes early: there is still room for replication and compaction, but not for clients' writes.
+	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients' other writes.
 	DiskFull bool
 	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
 	OnReserve bool
@@ -106,10 +106,12 @@ func (h *Host) tendRoom(p *Pressure) (err error) {
 	return err
 }
 
-// diskFull keeps a sixteenth of the disk free, up to 1 GiB, and asks for a little more before it lets
-// writes in again.
+// leastFreeBytes is the room that clients' writes must leave: a sixteenth of the disk, up to 1 GiB.
+func leastFreeBytes(total uint64) uint64 { return min(total/16, 1<<30) }
+
+// diskFull asks for a little more than the least before it lets writes in again.
 func diskFull(free, total uint64, wasFull bool) bool {
-	least := min(total/16, 1<<30)
+	least := leastFreeBytes(total)
 	if wasFull {
 		least += least / 4
 	}

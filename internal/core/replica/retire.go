@@ -8,25 +8,24 @@ const (
 	retiredAtOnce = 2
 	// mostSegments bounds the short ones too, of which every start leaves one.
 	mostSegments = 32
-	// catchUpTime is how long the log is kept longer than usual after a snapshot was sent.
-	catchUpTime = 10 * second
 )
 
 func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/32, 1<<10), 32<<20)) }
 
-// retireSegments truncates all logs at once, by giving up the oldest segments. What a follower still
-// needs from them it gets as a snapshot. An entry may go once it is applied and a checkpoint has saved
-// that; one that is not applied yet is carried forward, so that a stuck group holds no segment back.
+// retireSegments truncates all logs at once, by giving up the oldest segments. It spares those that
+// followers need, as far as it can afford to (retain.go). An entry may go once it is applied and a
+// checkpoint has saved that; one that is not applied yet is carried forward, so that a stuck group holds no segment back.
 func (h *Host) retireSegments() {
-	if len(h.sending) > 0 {
-		h.keepLogUntil = h.now + catchUpTime
-	}
-	keep := keptSegments
-	if h.now < h.keepLogUntil {
-		keep *= 3
-	}
-	through, due := h.logs.surplus(keep)
+	usual := h.logs.usualBytes()
+	surplus, due := h.logs.surplus(usual)
 	if !due || h.retiring {
+		return
+	}
+	through := surplus
+	if from, needed := h.retainedFrom(h.logs.newestBeyond(usual + h.retentionBudget())); needed {
+		through = min(through, from-1)
+	}
+	if through < h.logs.segments[0].number {
 		return
 	}
 	h.retiring = true
@@ -38,7 +37,9 @@ func (h *Host) retireSegments() {
 			g.seal()
 		}
 	}
-	h.logs.fresh = 0
+	if through == surplus { // or else the rest goes as soon as the followers allow
+		h.logs.fresh = 0
+	}
 
 	h.awaitSaved(h.sorted, func() {
 		h.retiring = false
@@ -53,20 +54,30 @@ func (h *Host) retireSegments() {
 	})
 }
 
-// surplus returns the newest segment that is to go, and whether it is time.
-func (s *logStore) surplus(keep int) (through uint32, due bool) {
-	size := int(s.segmentBytes)
-	if s.fresh < retiredAtOnce*size && len(s.segments) <= mostSegments {
+func (s *logStore) usualBytes() int64 { return keptSegments * int64(s.segmentBytes) }
+
+// surplus returns the newest segment that is to go unless a follower needs it, and whether it is time.
+func (s *logStore) surplus(keepBytes int64) (through uint32, due bool) {
+	if s.fresh < retiredAtOnce*int(s.segmentBytes) && len(s.segments) <= mostSegments {
 		return 0, false
 	}
-	newer := 0
-	for i, seg := range slices.Backward(s.segments) {
-		if seg.number < s.written.segment && (newer >= keep*size || len(s.segments)-i > mostSegments-retiredAtOnce) {
-			return seg.number, true
-		}
-		newer += int(seg.size)
+	through = s.newestBeyond(keepBytes)
+	if extra := len(s.segments) - (mostSegments - retiredAtOnce); extra > 0 {
+		through = max(through, min(s.segments[extra-1].number, s.written.segment-1))
 	}
-	return 0, false
+	return through, through >= s.segments[0].number
+}
+
+// newestBeyond returns the newest written segment that has at least so many bytes after it, or zero.
+func (s *logStore) newestBeyond(bytes int64) uint32 {
+	var newer int64
+	for _, seg := range slices.Backward(s.segments) {
+		if seg.number < s.written.segment && newer >= bytes {
+			return seg.number
+		}
+		newer += int64(seg.size)
+	}
+	return 0
 }
 
 // retire lets the segments be reused, once the heads that no longer need them are durable.

@@ -89,6 +89,5 @@ func (g *Group) LedAt() machine.Instant {
 			instants = append(instants, g.follower(node).followedAt)
 		}
 	}
-	slices.Sort(instants)
-	return instants[(len(instants)-1)/2] // a majority followed at this instant or later
+	return reachedByMost(instants)
 }

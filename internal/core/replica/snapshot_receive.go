@@ -18,8 +18,9 @@ type incoming struct {
 	id       uint64
 	from     *peer
 	offer    *replicapb.Offer
-	builder  engine.Builder
+	builder  engine.Builder // nil in a rehearsal (snapshot_room.go)
 	chunks   uint64
+	bytes    int64 // of the chunks so far
 	deadline ticks
 	writing  bool // off the loop
 }
@@ -81,12 +82,14 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 	verdict := g.judge(from, offer)
 	if verdict == replicapb.Reply_MORE {
 		g.abortIncoming()
-		if h.receiving >= transfersAtOnce {
+		if take, rehearse := g.findRoom(offer); !take || h.receiving >= transfersAtOnce {
 			verdict = replicapb.Reply_REFUSED
 		} else {
 			h.receiving++
 			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
-			g.incoming.builder = g.keys.NewBuilder()
+			if !rehearse {
+				g.incoming.builder = g.keys.NewBuilder()
+			}
 			g.wake()
 		}
 	}
@@ -101,7 +104,21 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 		return
 	}
 	in.chunks++
-	in.writing, in.deadline = true, h.now+transferTimeout
+	in.bytes += int64(len(chunk.Pairs))
+	in.deadline = h.now + transferTimeout
+	switch {
+	case in.builder != nil:
+		g.writeChunk(in, chunk)
+	case chunk.Last:
+		g.endRehearsal(in)
+	default:
+		g.sendReply(from, id, replicapb.Reply_MORE)
+	}
+}
+
+func (g *Group) writeChunk(in *incoming, chunk *replicapb.Chunk) {
+	h, from, id := g.host, in.from, in.id
+	in.writing = true
 	h.offLoop(func() error { return in.write(g.id, chunk) }, func(err error) {
 		in.writing = false
 		switch {
@@ -183,7 +200,7 @@ func (g *Group) abortIncoming() {
 	}
 	g.incoming = nil
 	g.host.receiving--
-	if !in.writing {
+	if !in.writing && in.builder != nil {
 		g.host.discard(in.builder)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,10 @@ type outgoing struct {
 	sentAt   machine.Instant
 	deadline ticks
 	reading  bool // off the loop
+
+	index     uint64 // of the last entry that it covers
+	logAt     int64  // how many bytes the host's log had been given when it was taken
+	sentBytes int64
 }
 
 // tendOutgoing starts a snapshot if the follower needs one, and gives up on one that is stuck.
@@ -40,6 +45,12 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 		if h.now > f.outgoing.deadline {
 			g.abortOutgoing(f)
 		}
+		return
+	}
+	if f.sentWhole {
+		// The reply may be late or lost, and the snapshot installed all the same. Raft's probe will tell.
+		f.sentWhole = false
+		g.resetProgress(node)
 		return
 	}
 	seed := g.unseeded(node)
@@ -74,7 +85,8 @@ func (g *Group) offer(o *outgoing) {
 			return
 		}
 		o.view = g.keys.Snapshot()
-		offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed}
+		offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed, Bytes: g.host.StoredBytes(g.id)}
+		o.index, o.logAt = g.applied.Index, g.host.logs.appended
 		o.sentAt = g.host.m.Now()
 		o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
 	})
@@ -96,11 +108,11 @@ func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	}
 	switch {
 	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
-		o.deadline = g.host.now + transferTimeout
-		g.host.m.After(g.host.rest(o.sentAt), func() { g.sendChunk(f, o) })
+		o.deadline, g.lead.reached[from.name] = g.host.now+transferTimeout, o.index
+		g.host.m.After(g.rest(o), func() { g.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
 		g.abortOutgoing(f)
-		f.seeded = f.seeded || o.seed
+		f.seeded, f.sentWhole = f.seeded || o.seed, false
 		g.resetProgress(from.name)
 	default:
 		g.abortOutgoing(f)
@@ -110,10 +122,27 @@ func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 	}
 }
 
+// overdue returns how many more bytes of a snapshot should have been sent by now, to outrun the log. For each byte
+// that the log grows by, that is two of the snapshot, or as many as it takes to end within half the log's budget.
+func (g *Group) overdue(o *outgoing) int64 {
+	h := g.host
+	pace := max(2, 2*float64(h.StoredBytes(g.id))/float64(h.retentionBudget()+1))
+	return int64(min(pace*float64(h.logs.appended-o.logAt), math.MaxInt64/2)) - o.sentBytes
+}
+
+// chunkBytes returns the bounds of a chunk's size. Each waits for the reply to the last, so a transfer that is
+// overdue makes its chunks larger. Its pace then depends neither on the round trip nor on how busy either loop is.
+func (h *Host) chunkBytes() (least, most int64) {
+	return min(max(h.config.MemoryBytes/1024, 1<<10), 512<<10), min(max(h.config.MemoryBytes/32, 1<<10), 8<<20)
+}
+
 // rest paces a transfer by what its last chunk took at the far end, so that it slows down by itself
-// when that machine or the network is busy with clients.
-func (h *Host) rest(sentAt machine.Instant) time.Duration {
-	return min(h.m.Now().Sub(sentAt)/2, 100*time.Millisecond)
+// when that machine or the network is busy with clients. It does not rest if no chunk could make up for it.
+func (g *Group) rest(o *outgoing) time.Duration {
+	if _, most := g.host.chunkBytes(); g.overdue(o) > most {
+		return 0
+	}
+	return min(g.host.m.Now().Sub(o.sentAt)/2, 100*time.Millisecond)
 }
 
 func (g *Group) sendChunk(f *follower, o *outgoing) {
@@ -123,7 +152,9 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 	o.reading = true
 	o.chunks++
 	chunk := &replicapb.Chunk{Sequence: o.chunks}
-	size := min(max(g.host.config.MemoryBytes/1024, 1<<10), 512<<10)
+	least, most := g.host.chunkBytes()
+	size := min(max(g.overdue(o), least), most)
+	o.sentBytes += size
 	var next []byte
 	g.host.offLoop(func() (err error) {
 		chunk.Pairs, next, err = readChunk(o.view, o.next, g.id.prefixEnd(), int(size))
@@ -134,6 +165,7 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 			g.host.endTransfer(o)
 		} else if g.survives(err, "reading a snapshot") {
 			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
+			f.sentWhole = chunk.Last
 			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
 		}
 	})

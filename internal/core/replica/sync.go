@@ -32,7 +32,8 @@ type syncer struct {
 	bytes   int // written and not yet durable
 	held    []heldMessage
 
-	busySince    ticks // zero if no sync is under way
+	busySince    ticks           // zero if no sync is under way
+	began        machine.Instant // the one that is under way
 	slow         int
 	stalledUntil ticks
 }
@@ -89,7 +90,7 @@ func (s *syncer) start() {
 	h := s.host
 	number, bytes, began := s.open, s.bytes, h.m.Now()
 	s.open++
-	s.busySince = h.now
+	s.busySince, s.began = h.now, began
 
 	sync, synced := h.logs.seal()
 	var ended machine.Instant

@@ -39,10 +39,10 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 // time them, and stop.
 func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
 	var rest []*pb.Request
-	unconfirmed, reader := r.unconfirmed(), readers.Get().(*shard.Reader)
+	now, unconfirmed, reader := r.m.Now(), r.unconfirmed(), readers.Get().(*shard.Reader)
 	defer readers.Put(reader)
 	for request := range reads {
-		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil {
+		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
 			if response, answer := reader.Read(s, request); answer == shard.Final {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
 				reply(response)

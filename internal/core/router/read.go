@@ -35,6 +35,10 @@ func errNotHere(j *job) *pb.Response {
 
 // readHere reads for a job off the loop.
 func (r *Router) readHere(j *job, s *shard.Shard) {
+	if s.Status().Ready && !s.Current(r.m.Now()) && j.confirmed == 0 {
+		r.passFromBehind(j, s)
+		return
+	}
 	if j.source == farRegion {
 		if refusal := r.refuseRemoteRead(j, s); refusal != nil {
 			r.finish(j, refusal)
@@ -46,6 +50,18 @@ func (r *Router) readHere(j *job, s *shard.Shard) {
 		return
 	}
 	r.queueRead(j, s)
+}
+
+// passFromBehind hands a read to another replica, since the local one is not current. If this node is cut off
+// from the others it refuses at once, so that the client loses no time in finding one of them, or the other region.
+func (r *Router) passFromBehind(j *job, s *shard.Shard) {
+	refusal := s.NotCaughtUp().Response()
+	if j.source == client && s.Isolated() {
+		r.respond(j, refusal)
+		return
+	}
+	j.Floor = max(j.Floor, s.AppliedIndex()) // so that this node shows no less than it did
+	r.pass(j, s, refusal)
 }
 
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {

@@ -16,7 +16,7 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
-		status.StrandedComplete = r.ledgerSettled()
+		status.StrandedComplete, status.CopiesBehind = r.ledgerSettled(), s.copiesBehind
 		states := map[string]int{}
 		for _, report := range s.shards {
 			states[report.GetState()]++
@@ -71,6 +71,9 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	status.Link.BacklogEvents += report.BacklogEvents
 	status.Link.CatchUpSeconds = max(status.Link.CatchUpSeconds, report.CatchUpSeconds)
 	status.CatchingUp = status.CatchingUp || report.CatchingUp
+	if report.Stalled {
+		status.ShardsStalled++
+	}
 	if report.Alarm != "" {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
 	}
@@ -121,6 +124,7 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
+	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)

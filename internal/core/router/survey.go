@@ -27,9 +27,10 @@ type surveying struct {
 // survey is what the region's nodes say of themselves.
 type survey struct {
 	// shards has each shard's leader's report or else a follower's; nil if no copy is ready.
-	shards  []*pb.ShardStatus
-	traffic []*pb.NodeTraffic
-	alarms  []string
+	shards       []*pb.ShardStatus
+	traffic      []*pb.NodeTraffic
+	alarms       []string
+	copiesBehind uint32
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
@@ -65,11 +66,16 @@ func (r *Router) report() *routerpb.Answer {
 			a.Shards = append(a.Shards, r.Mirror.Report(s))
 		}
 	}
+	for _, c := range r.host.Copies() {
+		if c.Behind {
+			a.CopiesBehind++
+		}
+	}
 	if r.Traffic != nil {
 		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
 	}
 	if r.host.Pressure().DiskFull {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes are refused", r.m.Self().Name))
+		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}
 	return a
 }
@@ -108,7 +114,7 @@ func (r *Router) surveyor() (machine.Peer, bool) {
 func (r *Router) surveyFor(answer func(*routerpb.Answer)) {
 	r.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
-		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms})
+		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, CopiesBehind: s.copiesBehind})
 	})
 }
 
@@ -150,6 +156,7 @@ func (s *survey) add(a *routerpb.Answer) {
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.alarms = append(s.alarms, a.GetAlarms()...)
+	s.copiesBehind += a.GetCopiesBehind()
 }
 
 // merge keeps the report of the later leader, with the lesser lag: what one copy has, the region has.

@@ -40,9 +40,9 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 }
 
 // weighRecords marks what a deposed shard shows after a freeze. It has lost nothing that it showed, so it
-// may answer, but its records are as old as the outage is long.
+// may answer, but its records are as old as the outage is long, and stay old until it has worked off its backlog.
 func (r *reading) weighRecords(response *pb.Response) *pb.Response {
-	if r.answer == Final && r.view.CatchingUp() {
+	if r.answer == Final && (r.view.CatchingUp() || r.remote && r.shard.returning.Load()) {
 		r.answer = Outdated
 	}
 	return response
@@ -68,6 +68,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	if e := r.regaining(r.view.trueOwner(reached.owner)); e != nil {
 		return nil, nil, e
 	}
+	r.remote = reached.owner != r.view.Region
 	if !reached.exists() {
 		r.doubt()
 		return nil, nil, noSuchTenant(name)

@@ -21,7 +21,7 @@ const (
 	// Keyless is like Early, but the token was made with no key that the leader has, so the read may not wait.
 	Keyless
 	// Outdated is for the client only if the other region cannot be asked: that has taken the tenant over,
-	// and the copy has yet to apply the takeover.
+	// and the copy has yet to apply the takeover, or what was written since.
 	Outdated
 	// Unfit is a refusal; another copy, or this one later, may do better.
 	Unfit
@@ -44,7 +44,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 		}
 	})
 	if !ok {
-		return s.errNotReady().Response(), Unfit
+		return s.NotCaughtUp().Response(), Unfit
 	}
 	return response, answer
 }
@@ -54,7 +54,7 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 	owner, _ := s.Owner(request.Tenant())
 	switch v := s.behind.Load(); {
 	case !v.ready:
-		return s.errNotReady()
+		return s.NotCaughtUp()
 	case !v.Readable():
 		return unreadable(v.Account)
 	case request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
@@ -64,7 +64,8 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 	}
 }
 
-func (s *Shard) errNotReady() *pb.Error {
+// NotCaughtUp is the refusal of a replica that is not ready, or not current.
+func (s *Shard) NotCaughtUp() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID)
 }
 
@@ -78,6 +79,8 @@ type reading struct {
 	// view is no newer than anything that the store shows.
 	view   *view
 	answer Answer
+	// remote says that the other region owns the tenant.
+	remote bool
 
 	// What the next read overwrites.
 	key, documents []byte
@@ -93,6 +96,7 @@ func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, rea
 
 func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
+	r.remote = false
 	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
 	if !r.view.ready {
 		return false

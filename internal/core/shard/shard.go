@@ -52,6 +52,7 @@ type Shard struct {
 	// As with a tenant's rows, the store is always between these two views.
 	behind, ahead atomic.Pointer[view]
 	requests      atomic.Uint64
+	returning     atomic.Bool
 }
 
 // Observer follows a node's shards, on the loop.
@@ -97,6 +98,15 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *pa
 
 // Status returns the copy's standing in its Raft group.
 func (s *Shard) Status() replica.Status { return s.status }
+
+// Current reports whether the replica is current at an instant, and so may be read. Safe from any goroutine.
+func (s *Shard) Current(now machine.Instant) bool { return s.group.Current(now) }
+
+// Isolated reports whether this node hears none of the shard's other nodes.
+func (s *Shard) Isolated() bool { return s.group.Isolated() }
+
+// SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
+func (s *Shard) SetReturning(returning bool) { s.returning.Store(returning) }
 
 // AppliedIndex returns how far into its group's log the copy has got.
 func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
@@ -193,7 +203,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor,
 	}
 	if s.status.Leading {
-		report.Leader = s.m.Self().Name
+		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()
 	}
 	switch {
 	case a.Halted:

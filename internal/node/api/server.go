@@ -40,7 +40,7 @@ import (
 // Backend serves requests. It is safe from any goroutine.
 type Backend interface {
 	auth.Directory
-	// Ready reports whether the node has caught up since it started.
+	// Ready reports whether every replica that the node should hold is current.
 	Ready() bool
 	// Avoided reports whether clients would do better in the other region.
 	Avoided() bool

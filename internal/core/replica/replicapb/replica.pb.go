@@ -70,7 +70,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Roster is a group's members, by node name.
@@ -575,7 +575,12 @@ type Pulse struct {
 	// Of the groups that it shares with the receiver, those that it would lead badly.
 	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
 	// The sender has lately been much slower than a peer, and wants no leadership back yet.
-	Resting       bool `protobuf:"varint,7,opt,name=resting,proto3" json:"resting,omitempty"`
+	Resting bool `protobuf:"varint,7,opt,name=resting,proto3" json:"resting,omitempty"`
+	// A reading of the sender's clock, and the latest of the receiver's that the sender has seen.
+	Clock int64 `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
+	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
+	// Of the groups that it shares with the receiver, those in which it has compared logs.
+	Standings     []*Standing `protobuf:"bytes,22,rep,name=standings,proto3" json:"standings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +664,105 @@ func (x *Pulse) GetResting() bool {
 	return false
 }
 
+func (x *Pulse) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Pulse) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Pulse) GetStandings() []*Standing {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+// Standing is where a replica stands in its group. See current.go.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Zero unless the replica leads, and has committed an entry of its own term.
+	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Current       bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Standing) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Standing) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Standing) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Standing) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Standing) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
 type Handicap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -669,7 +773,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +785,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +798,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -720,7 +824,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +836,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +849,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -759,7 +863,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +875,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +888,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -819,7 +923,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +935,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +948,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -932,14 +1036,16 @@ type Offer struct {
 	Term    uint64   `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Applied *Applied `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The receiver is a learner, and a quorum has confirmed that since its process started.
-	Seed          bool `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed bool `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	// About how much the snapshot will take on a disk.
+	Bytes         uint64 `protobuf:"varint,21,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1057,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1070,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetEra() *Era {
@@ -995,6 +1101,13 @@ func (x *Offer) GetSeed() bool {
 	return false
 }
 
+func (x *Offer) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Chunk is a run of keys and values.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1008,7 +1121,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1133,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1146,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1069,7 +1182,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1194,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1207,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1160,7 +1273,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
-	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xe4\x01\n" +
+	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xc8\x02\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -1168,7 +1281,16 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
 	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
 	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x18\n" +
-	"\aresting\x18\a \x01(\bR\aresting\"8\n" +
+	"\aresting\x18\a \x01(\bR\aresting\x12\x14\n" +
+	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
+	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
+	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\"x\n" +
+	"\bStanding\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x18\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"8\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06points\x18\x02 \x01(\rR\x06points\"\n" +
@@ -1185,12 +1307,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\v2\x17.homeport.replica.OfferH\x00R\x05offer\x12/\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x17.homeport.replica.ChunkH\x00R\x05chunk\x12/\n" +
 	"\x05reply\x18\x06 \x01(\v2\x17.homeport.replica.ReplyH\x00R\x05replyB\x06\n" +
-	"\x04step\"\x8d\x01\n" +
+	"\x04step\"\xa3\x01\n" +
 	"\x05Offer\x12'\n" +
 	"\x03era\x18\x01 \x01(\v2\x15.homeport.replica.EraR\x03era\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\aapplied\x18\x03 \x01(\v2\x19.homeport.replica.AppliedR\aapplied\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\bR\x04seed\"M\n" +
+	"\x04seed\x18\x04 \x01(\bR\x04seed\x12\x14\n" +
+	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"M\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
@@ -1216,7 +1339,7 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(Reply_Verdict)(0), // 0: homeport.replica.Reply.Verdict
 	(*Roster)(nil),     // 1: homeport.replica.Roster
@@ -1225,13 +1348,14 @@ var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Era)(nil),        // 4: homeport.replica.Era
 	(*Report)(nil),     // 5: homeport.replica.Report
 	(*Pulse)(nil),      // 6: homeport.replica.Pulse
-	(*Handicap)(nil),   // 7: homeport.replica.Handicap
-	(*RollCall)(nil),   // 8: homeport.replica.RollCall
-	(*RollAnswer)(nil), // 9: homeport.replica.RollAnswer
-	(*Transfer)(nil),   // 10: homeport.replica.Transfer
-	(*Offer)(nil),      // 11: homeport.replica.Offer
-	(*Chunk)(nil),      // 12: homeport.replica.Chunk
-	(*Reply)(nil),      // 13: homeport.replica.Reply
+	(*Standing)(nil),   // 7: homeport.replica.Standing
+	(*Handicap)(nil),   // 8: homeport.replica.Handicap
+	(*RollCall)(nil),   // 9: homeport.replica.RollCall
+	(*RollAnswer)(nil), // 10: homeport.replica.RollAnswer
+	(*Transfer)(nil),   // 11: homeport.replica.Transfer
+	(*Offer)(nil),      // 12: homeport.replica.Offer
+	(*Chunk)(nil),      // 13: homeport.replica.Chunk
+	(*Reply)(nil),      // 14: homeport.replica.Reply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
@@ -1239,18 +1363,19 @@ var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 2: homeport.replica.Report.era:type_name -> homeport.replica.Era
 	1,  // 3: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
 	1,  // 4: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
-	7,  // 5: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
-	11, // 6: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	12, // 7: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	13, // 8: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	4,  // 9: homeport.replica.Offer.era:type_name -> homeport.replica.Era
-	2,  // 10: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	0,  // 11: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 5: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
+	7,  // 6: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
+	12, // 7: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	13, // 8: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	14, // 9: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	4,  // 10: homeport.replica.Offer.era:type_name -> homeport.replica.Era
+	2,  // 11: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	0,  // 12: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -1258,7 +1383,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[10].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -1269,7 +1394,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -324,9 +324,10 @@ type Answer struct {
 	// Of a move.
 	Tenants uint64 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	// Of a survey: the copies that are ready, and the node's traffic.
-	Shards  []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Traffic []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
-	Alarms  []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	Shards       []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Traffic      []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	Alarms       []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	CopiesBehind uint32                    `protobuf:"varint,60,opt,name=copies_behind,json=copiesBehind,proto3" json:"copies_behind,omitempty"`
 	// Of a read that showed all that was committed before it: an index that covers that.
 	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The same in the other region's group, of a read that was passed on to it.
@@ -418,6 +419,13 @@ func (x *Answer) GetAlarms() []string {
 	return nil
 }
 
+func (x *Answer) GetCopiesBehind() uint32 {
+	if x != nil {
+		return x.CopiesBehind
+	}
+	return 0
+}
+
 func (x *Answer) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
@@ -501,14 +509,15 @@ const file_internal_core_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\xc2\x03\n" +
+	"VouchDisks\"\xe7\x03\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
-	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12\x14\n" +
+	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12#\n" +
+	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
 	"\tnot_owner\x18\n" +

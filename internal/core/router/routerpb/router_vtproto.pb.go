@@ -147,6 +147,7 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
+	r.CopiesBehind = m.CopiesBehind
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
 	r.NotOwner = m.NotOwner
@@ -539,6 +540,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiesBehind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesBehind))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Replaced {
 		i--
 		if m.Replaced {
@@ -916,6 +924,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Replaced {
 		n += 3
+	}
+	if m.CopiesBehind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiesBehind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1873,6 +1884,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaced = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesBehind", wireType)
+			}
+			m.CopiesBehind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesBehind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
