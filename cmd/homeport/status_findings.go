@@ -50,6 +50,8 @@ var findings = []finding{
 		func(r, _ *status) bool { return r.Deposed.Valid() }},
 	{"disk-lost", "%[1]s has shards with no leader.",
 		func(r, _ *status) bool { return r.ShardsSilent > 0 }},
+	{"disk-lost", "%[1]s has shards that cannot commit writes. Start any node that is down, and stop no other.",
+		func(r, _ *status) bool { return r.ShardsStalled > 0 }},
 	{"shard-halted", "%[1]s has a shard that has halted.",
 		func(r, _ *status) bool { return halted(r) }},
 	{"region-back", "%s is catching up, and %s answers its reads meanwhile.",
@@ -66,6 +68,8 @@ var risks = []finding{
 		func(r, _ *status) bool { return r.LossesOpen > 0 }},
 	{"disk-lost", "But not every node of %[1]s answers.",
 		func(r, _ *status) bool { return len(r.NodesSilent) > 0 }},
+	{"disk-lost", "But %[1]s has replicas that are behind; stop none of its nodes.",
+		func(r, _ *status) bool { return r.CopiesBehind > 0 }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
 }

@@ -95,7 +95,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has copies that cannot vote, or its region is catching up."
+          summary: "{{ $labels.instance }} has replicas that are behind, or its region is catching up."
           runbook: docs/runbooks/disk-lost.md
 
       - alert: HomeportShardsWithoutLeader
@@ -104,6 +104,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards of {{ $labels.site }} have no leader."
+          runbook: docs/runbooks/disk-lost.md
+
+      - alert: HomeportShardsStalled
+        expr: max by (site) (homeport_region_shards_stalled) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.site }} cannot commit writes."
           runbook: docs/runbooks/disk-lost.md
 
       - alert: HomeportShardHalted

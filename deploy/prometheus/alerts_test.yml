@@ -147,6 +147,7 @@ tests:
     input_series:
       - {series: 'homeport_ready{site="east",instance="e0"}', values: 1 0x30}
       - {series: 'homeport_region_shards_silent{site="east",instance="e0"}', values: 0 3x30}
+      - {series: 'homeport_region_shards_stalled{site="east",instance="e0"}', values: 0 2x30}
       - {series: 'homeport_shards_halted{site="east",instance="e0"}', values: 0 1x30}
     alert_rule_test:
       - {eval_time: 0m, alertname: HomeportShardsWithoutLeader}
@@ -155,6 +156,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, site: east}
             exp_annotations: {summary: "3 shards of east have no leader.", runbook: docs/runbooks/disk-lost.md}
+      - {eval_time: 0m, alertname: HomeportShardsStalled}
+      - eval_time: 1m
+        alertname: HomeportShardsStalled
+        exp_alerts:
+          - exp_labels: {severity: page, site: east}
+            exp_annotations: {summary: "2 shards of east cannot commit writes.", runbook: docs/runbooks/disk-lost.md}
       - {eval_time: 0m, alertname: HomeportShardHalted}
       - eval_time: 10m
         alertname: HomeportShardHalted
@@ -166,7 +173,7 @@ tests:
         alertname: HomeportNodeNotReady
         exp_alerts:
           - exp_labels: {severity: ticket, site: east, instance: e0}
-            exp_annotations: {summary: "e0 has copies that cannot vote, or its region is catching up.", runbook: docs/runbooks/disk-lost.md}
+            exp_annotations: {summary: "e0 has replicas that are behind, or its region is catching up.", runbook: docs/runbooks/disk-lost.md}
 
   - name: a disk that is half empty fills quickly
     interval: 1m
