@@ -166,6 +166,41 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestASnapshotHasWhatWasKeptInMemory"},
 	},
 	{
+		"believe a leader that no majority follows",
+		[]edit{{"replica/current.go", "proof.by = min(proof.by, reachedByMost(instants))", "_ = instants"}},
+		catcher{"internal/core", "TestANodeThatIsCutOffFromItsPeersServesNoOldRecords"},
+	},
+	{
+		"call a replica current that has not applied what is committed",
+		[]edit{{"replica/current.go", "if proof.index <= g.applied.Index {", "if true {"}},
+		catcher{"internal/core", "TestAReplicaThatFallsBehindSaysSoAndPassesItsReadsOn"},
+	},
+	{
+		"read from a replica that is not current",
+		[]edit{{"router/entry.go", " && s.Current(now)", " && now != 0"}},
+		catcher{"internal/core", "TestANodeThatWakesFromAPauseKnowsThatItIsBehind"},
+	},
+	{
+		"trim the log that a follower needs",
+		[]edit{{"replica/retire.go", "through = min(through, from-1)", "_ = from"}},
+		catcher{"internal/core/replica", "TestOneSnapshotIsEnoughUnderLoad"},
+	},
+	{
+		"let the log outrun a snapshot",
+		[]edit{{"replica/snapshot_send.go", "min(max(g.overdue(o), least), most)", "min(least, most)"}},
+		catcher{"internal/core/replica", "TestOneSnapshotIsEnoughUnderLoad"},
+	},
+	{
+		"give up a replica for room while only one other is current",
+		[]edit{{"replica/snapshot_room.go", "return !g.knownCurrent(node)", "return false"}},
+		catcher{"internal/core/replica", "TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole"},
+	},
+	{
+		"give up a replica for room before its replacement has been read",
+		[]edit{{"replica/snapshot_receive.go", "case chunk.Last:\n\t\tg.endRehearsal", "case true:\n\t\tg.endRehearsal"}},
+		catcher{"internal/core/replica", "TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole"},
+	},
+	{
 		"let an undo depend on when it is stored",
 		[]edit{{"shard/before.go", "u := c.waiting.pop()", "u := c.waiting.pop(); u.floor = c.account.UndoFloor"}},
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
