@@ -509,7 +509,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a replaced leader's heartbeat for news",
-		[]edit{{"replica/rollcall.go", "instants[(len(instants)-1)/2]", "instants[len(instants)-1]"}},
+		[]edit{{"replica/rollcall.go", "reachedByMost(instants)", "slices.Max(instants)"}},
 		catcher{"internal/core", "TestALeaderThatWakesFromAPauseBringsNoNews"},
 	},
 
