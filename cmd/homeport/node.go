@@ -48,6 +48,8 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 		"the length of this region's lease, 2s to 5s; the region is taken over once it has been silent for a fifth longer. Nodes may differ")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter,
 		"how long a node may be away before its copies are rebuilt on others")
+	flags.DurationVar(&c.VouchAfter, "vouch-after", 0,
+		"your word that this node's disk is never replaced by an older copy; after a reboot its shards then wait only so long for a missing node")
 	flags.DurationVar(&c.LogRetention, "log-retention", core.DefaultLogRetention, "how long log entries that both regions have stay readable")
 	flags.Var(&c.LogBudget, "log-budget",
 		"the disk that this node's logs may take for a region that was taken over with the witness's vote; past it, that region is re-seeded")

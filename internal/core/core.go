@@ -40,6 +40,7 @@ type Config struct {
 	PassedBytes int
 	Shards      int
 	Watermark   []byte
+	VouchAfter  time.Duration
 
 	Founders, Far    []string
 	Zone, GRPC, HTTP string
@@ -91,7 +92,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,
-		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, NewJob: c.NewJob,
+		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -57,6 +57,7 @@ type Config struct {
 	ManualFailover bool
 	Lease          time.Duration
 	ReplaceAfter   time.Duration
+	VouchAfter     time.Duration
 	LogRetention   time.Duration
 	LogBudget      memory.Bytes
 	DefaultQuota   memory.Bytes
@@ -113,6 +114,7 @@ func (c Config) check() error {
 	p.unless(c.AdminTokenFile != "", "admin-token-file", "name the file; `homeport certs` makes one")
 	p.note("lease", lease.Length(c.Lease).Check())
 	p.unless(c.ReplaceAfter >= time.Second, "replace-after", "%v is less than a second", c.ReplaceAfter)
+	p.unless(c.VouchAfter == 0 || c.VouchAfter >= time.Second, "vouch-after", "%v is less than a second", c.VouchAfter)
 	p.unless(c.LogRetention > 0, "log-retention", "%v is not positive", c.LogRetention)
 	return errors.Join(p...)
 }

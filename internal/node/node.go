@@ -118,7 +118,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
-		ReplaceAfter: c.ReplaceAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
+		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
 		Traffic: n.traffic.read, Busy: usage.PerCore(), LoopBusy: p.LoopBusy,
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/system/shm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -54,6 +55,13 @@ func (r *run) crash(kind, target string, done error) (restart func()) {
 
 func (r *run) kill(target string) (restart func()) {
 	return r.crash("kill", target, r.cluster.Kill(target))
+}
+
+// powerOff is kill for machines that reboot, and so cannot prove that their disks are current.
+func (r *run) powerOff(target string) (restart func()) {
+	r.check(r.cluster.Kill(target))
+	r.each(target, func(node string) error { return shm.Forget(r.cluster.Node(node).Data) })
+	return r.crash("power_off", target, nil)
 }
 
 // wipe kills the target and empties its disks.

@@ -71,7 +71,7 @@ func TestTheOnlyOtherHolderIsDownWhenAStaleNodeReturns(t *testing.T) {
 func TestVouchingForTwoDisksOfThree(t *testing.T) {
 	r := start(t, local.Options{ManualFailover: true})
 	last := r.write(east, eastShop)
-	r.kill("east")
+	r.powerOff("east")
 	r.check(errors.Join(r.cluster.Start("east-0"), r.cluster.Start("east-1")))
 	outlastLease()
 	r.refusedByAll(east, r.newWrite(eastShop))
@@ -79,6 +79,31 @@ func TestVouchingForTwoDisksOfThree(t *testing.T) {
 	r.must(east, read(eastShop, "note", last.Token))
 	r.writesAll(east, allTenants(east)...)
 	r.finishUnharmed()
+}
+
+func TestBothRegionsComeBackWithoutOneMachine(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stop     func(*run, string) func()
+		settings []string
+	}{
+		"on proved disks":    {(*run).kill, nil},
+		"on a standing word": {(*run).powerOff, []string{"vouch-after=3s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, local.Options{ManualFailover: true, Settings: c.settings})
+			last := r.write(east, eastShop)
+			c.stop(r, "east")
+			restartWest := c.stop(r, "west")
+			restartWest()
+			r.check(errors.Join(r.cluster.Start("east-1"), r.cluster.Start("east-2")))
+			for _, region := range regions {
+				r.writesAll(region, allTenants(region)...)
+				r.must(region, read(eastShop, "note", last.Token))
+			}
+			r.finishUnharmed()
+		})
+	}
 }
 
 func TestADamagedFileIsHealed(t *testing.T) {

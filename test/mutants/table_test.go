@@ -127,7 +127,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep the floor of a voter that was vouched to be gone",
-		[]edit{{"replica/compare.go", "if g.compared && g.host.Vouched() &&", "if false &&"}},
+		[]edit{{"replica/compare.go", "if g.compared && g.waitsInVain(", "if false && g.waitsInVain("}},
 		catcher{"internal/core/replica", "TestVouchingGoesOnWithoutAVoterThatReportedAndDied"},
 	},
 	{
@@ -521,8 +521,23 @@ var mutants = []mutant{
 	},
 	{
 		"compare logs with a mere majority",
-		[]edit{{"replica/compare.go", "enough = false", ""}},
+		[]edit{{"replica/absent.go", "enough = false", ""}},
 		catcher{"internal/core/replica", "TestAnOldDiskWaitsForTheOnlyOtherHolder"},
+	},
+	{
+		"spare a voter when only one of the others is proved current",
+		[]edit{{"replica/absent.go", "len(g.lacking(proved, others)) == 0", "len(g.lacking(proved, others)) <= 1"}},
+		catcher{"internal/core/replica", "TestOneProvedReplicaIsNotEnough"},
+	},
+	{
+		"let a standing word cover an emptied disk",
+		[]edit{{"replica/report.go", "VouchAfter > 0 && g.log.head.CaughtUp", "VouchAfter > 0"}},
+		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverAnEmptiedDisk"},
+	},
+	{
+		"take a standing word for proof",
+		[]edit{{"replica/absent.go", "len(g.lacking(proved, voters))", "len(g.lacking(presumed, voters))"}},
+		catcher{"internal/core/replica", "TestAStandingWordGoesOnAfterAPowerLossAndSaysSo"},
 	},
 	{
 		"give a learner entries that are not committed",

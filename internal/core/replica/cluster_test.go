@@ -37,6 +37,7 @@ type cluster struct {
 	acknowledged []int      // by group: how much of that a leader has answered for
 	mayForget    bool       // then the history is whatever the last leader holds
 	lazy         bool       // lists write their values only when they are told to settle
+	vouchAfter   time.Duration
 	written      int
 	messages     map[machine.Topic]int
 }
@@ -52,6 +53,8 @@ type node struct {
 	syncTime time.Duration
 	// diskBytes, if set, is the size that its disk reports.
 	diskBytes uint64
+	// watermark is the machine's memory, which a power loss clears.
+	watermark [WatermarkBytes]byte
 }
 
 func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
@@ -89,7 +92,7 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		FS: n.fileSystem(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory,
+		FS: n.fileSystem(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
@@ -150,6 +153,14 @@ func (c *cluster) place(id GroupID, nodes ...string) {
 
 // kill cuts the power: what was not synced is lost.
 func (c *cluster) kill(nodes ...*node) {
+	c.killProcess(nodes...)
+	for _, n := range nodes {
+		clear(n.watermark[:])
+	}
+}
+
+// killProcess is like kill, but the machine stays up and keeps the watermark.
+func (c *cluster) killProcess(nodes ...*node) {
 	for _, n := range nodes {
 		if n.host == nil {
 			continue

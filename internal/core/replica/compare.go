@@ -10,9 +10,10 @@ import (
 
 // comparison is how far a copy has come in proving that its disk can be trusted.
 type comparison struct {
-	nonce    uint64
-	reports  map[string]*replicapb.Report // the latest from each node
-	nextPoll ticks
+	nonce        uint64
+	suspectSince ticks
+	reports      map[string]*replicapb.Report // the latest from each node
+	nextPoll     ticks
 
 	compared bool
 	outsider bool     // it is suspect and no voter, so it waits to be sent whole
@@ -35,7 +36,7 @@ type doubt struct {
 // suspect takes the copy out of Raft until it has compared logs.
 func (g *Group) suspect() {
 	g.stopRaft()
-	g.comparison = comparison{nonce: g.host.m.Random() | 1, reports: map[string]*replicapb.Report{}}
+	g.comparison = comparison{nonce: g.host.m.Random() | 1, suspectSince: g.host.now, reports: map[string]*replicapb.Report{}}
 	g.seededIn = 0
 	g.currentUntil.Store(0)
 	g.host.readyUntil.Store(0)
@@ -53,9 +54,7 @@ func (g *Group) compare() {
 		return
 	}
 	p := g.picture()
-	if g.compared && g.host.Vouched() && slices.ContainsFunc(p.voters, g.answeredAndDied) {
-		// Say c reported the longest log and was then destroyed. Its report would keep the floor above
-		// a and b for ever, and neither could lead. So they compare afresh, without it.
+	if g.compared && g.waitsInVain(p.voters) {
 		g.suspect()
 		return
 	}
@@ -75,14 +74,10 @@ func (g *Group) compare() {
 	if !voter || !enough {
 		return
 	}
-	if len(present) < len(p.voters) && !g.vouched {
+	if absent := without(p.voters, present...); len(absent) > 0 && !g.vouched && !g.canSpare(absent[0], p.voters) {
 		g.beginEra(present)
 	}
 	g.conclude(p, without(present, g.host.name))
-}
-
-func (g *Group) answeredAndDied(node string) bool {
-	return node != g.host.name && g.answer(node) != nil && !g.host.Up(node)
 }
 
 // eraseIfLeftOut erases a replica that compared logs in good faith, if the group has since restarted
@@ -98,20 +93,6 @@ func (g *Group) eraseIfLeftOut() {
 	if p := g.picture(); p.running && !g.holdsMark(p.mark) && !slices.Contains(p.voters, g.host.name) {
 		g.erase("the group has restarted without it")
 	}
-}
-
-// quorumOf returns those of the nodes that have answered, this one included, and whether they are
-// enough: all of them, or on an operator's word a majority, if the rest are down.
-func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
-	enough = true
-	for _, node := range nodes {
-		if node == g.host.name || g.answer(node) != nil {
-			present = append(present, node)
-		} else if g.host.Up(node) || !g.vouched && !g.host.Vouched() {
-			enough = false
-		}
-	}
-	return present, enough && 2*len(present) > len(nodes)
 }
 
 // conclude takes on every promise that this copy might have made. A vote went to a candidate, which
@@ -130,13 +111,14 @@ func (g *Group) conclude(p picture, others []string) {
 		}
 	}
 	g.floor = floor
-	doubtful := g.doubt.term == 0 && (sound < len(p.voters)-1 || sound == 0)
+	lossy := g.mayHaveLost(p.voters)
+	doubtful := g.doubt.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	if g.compared && !doubtful {
 		return
 	}
 	if doubtful {
 		term++ // ends any leadership that could go on without a Restart
-		g.doubt = doubt{term: term, whole: sound == 0, lossy: g.mayHaveLost(p.voters)}
+		g.doubt = doubt{term: term, whole: sound == 0, lossy: lossy}
 		g.owe(g.doubt)
 	}
 	g.logger().Debug("compared logs", "term", term, "floor", floor.index, "last", g.log.last().index, "doubt", doubtful)
@@ -147,22 +129,6 @@ func (g *Group) conclude(p picture, others []string) {
 	for _, node := range others {
 		g.sendReport(g.host.want(node), false)
 	}
-}
-
-// mayHaveLost reports whether a committed entry could be gone. Each was on two voters at least, so
-// that takes two which neither stayed up nor have proved that their disks are current.
-func (g *Group) mayHaveLost(voters []string) bool {
-	unproved := 0
-	for _, node := range voters {
-		r := g.answer(node)
-		if node == g.host.name {
-			r = g.report()
-		}
-		if !r.GetSound() && !r.GetIntact() {
-			unproved++
-		}
-	}
-	return unproved > 1
 }
 
 // found creates the group, if every node of its placement has an empty copy and the same placement,
@@ -204,5 +170,6 @@ func (g *Group) checkSound() {
 	}
 	if g.doubt.term == 0 && !(position{g.applied.Term, g.applied.Index}).before(g.floor) {
 		g.sound = true
+		g.noteCaughtUp()
 	}
 }

@@ -78,7 +78,10 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
-		c.shortened = c.log.last().index < last
+		if c.shortened = c.log.last().index < last; c.shortened {
+			c.log.head.CaughtUp = false
+			c.log.saveHead()
+		}
 		copies = append(copies, c)
 	}
 	return copies

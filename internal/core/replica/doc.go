@@ -33,10 +33,10 @@
 // (compare.go):
 //
 //   - Suspect, from its opening. It takes no part in Raft.
-//   - Compared, once every other voter has reported its term and log. It adopts the highest term,
-//     as if it had voted in it, and takes the best log as its floor: it helps to elect no one,
-//     itself included, whose log is worse. Whatever it once promised or acknowledged is thereby
-//     honoured, whether it remembers or not.
+//   - Compared, once every other voter has reported its term and log, or all but one that can be
+//     spared (absent.go). It adopts the highest term, as if it had voted in it, and takes the best
+//     log as its floor: it helps to elect no one, itself included, whose log is worse. Whatever it
+//     once promised or acknowledged is thereby honoured, whether it remembers or not.
 //   - Sound, once it has applied up to its floor. Only now does it answer clients.
 //
 // If some other voter was not sound either, two may have forgotten the same entry. The copy is

@@ -26,6 +26,17 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// TestRandomCrashes keeps most watermarks, so that groups often go on with a voter missing.
+func TestRandomCrashes(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.rage(s.crashProcess, s.crashProcess, s.crashAllProcesses, s.crashAllProcesses, s.crash, s.partition, s.slowDown, s.saveDisk, s.loseDisk, s.move)
+		})
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	a, b := runFaults(t, 7), runFaults(t, 7)
 	if a.Now() != b.Now() || !slices.EqualFunc(a.history, b.history, slices.Equal) {
@@ -100,6 +111,19 @@ func (s *storm) crash(n *node) {
 	if n.host != nil {
 		s.kill(n)
 		s.later(func() { s.start(n) })
+	}
+}
+
+func (s *storm) crashProcess(n *node) {
+	if n.host != nil {
+		s.killProcess(n)
+		s.later(func() { s.start(n) })
+	}
+}
+
+func (s *storm) crashAllProcesses(*node) {
+	for _, n := range s.nodes {
+		s.crashProcess(n)
 	}
 }
 

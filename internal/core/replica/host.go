@@ -34,6 +34,9 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
 	Watermark []byte
+	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.
+	// A group then goes on without a voter that has been silent for so long. See absent.go.
+	VouchAfter time.Duration
 }
 
 // Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.

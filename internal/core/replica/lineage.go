@@ -13,6 +13,8 @@ import (
 // because the group went on with a Restart that the rival lacks. So a copy's lineage is the marks of
 // its last few Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
 // costs a snapshot and loses nothing: all that it had acknowledged came before that Restart.
+//
+// Only a Lossy Restart leaves a mark. After any other there can be no rival, so a voter that missed it keeps its replica.
 
 const lineageLength = 8
 
@@ -25,6 +27,9 @@ type restartMark struct {
 func (r *Restart) mark() uint32 { return uint32(r.Nonce) }
 
 func extendLineage(lineage []uint32, r *Restart) []uint32 {
+	if !r.Lossy {
+		return lineage
+	}
 	return append(slices.Clone(lineage[max(0, len(lineage)+1-lineageLength):]), r.mark())
 }
 

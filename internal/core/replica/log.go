@@ -68,7 +68,7 @@ func (l *raftLog) remember(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		if r := rosterIn(e); r != nil {
 			l.rosters = append(l.rosters, r)
-		} else if r := restartIn(e); r != nil {
+		} else if r := restartIn(e); r != nil && r.Lossy {
 			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
 		}
 	}
@@ -136,6 +136,7 @@ func (l *raftLog) saveHead() { l.store.writeHead(l) }
 
 // erase removes the log from the disk.
 func (l *raftLog) erase() {
+	l.head.CaughtUp = false
 	l.restartAt(position{})
 	l.store.writeMark(recordErase, l.id)
 }

@@ -17,7 +17,8 @@ func (g *Group) report() *replicapb.Report {
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing,
-		Elected: g.lead != nil, RosterAnnounced: g.rosterAnnounced(),
+		PresumedIntact: g.host.config.VouchAfter > 0 && g.log.head.CaughtUp,
+		Elected:        g.lead != nil, RosterAnnounced: g.rosterAnnounced(),
 	}
 }
 

@@ -74,6 +74,10 @@ func (r *Router) report() *routerpb.Answer {
 	if r.Traffic != nil {
 		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
 	}
+	for _, node := range r.host.Awaited() {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
+			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, r.region.Name()))
+	}
 	if r.host.Pressure().DiskFull {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}
@@ -155,8 +159,12 @@ func (s *survey) add(a *routerpb.Answer) {
 		}
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
-	s.alarms = append(s.alarms, a.GetAlarms()...)
 	s.copiesBehind += a.GetCopiesBehind()
+	for _, alarm := range a.GetAlarms() {
+		if !slices.Contains(s.alarms, alarm) {
+			s.alarms = append(s.alarms, alarm)
+		}
+	}
 }
 
 // merge keeps the report of the later leader, with the lesser lag: what one copy has, the region has.

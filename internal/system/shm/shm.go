@@ -20,16 +20,11 @@ const ownerSuffix = ".owner"
 // Map returns the memory that belongs to a folder. It is all zeros the first time after a boot, and stays
 // mapped until the process ends. Only one process at a time may use a folder's memory.
 func Map(folder string, size int) ([]byte, error) {
-	folder, err := filepath.Abs(folder)
+	folder, path, err := locate(folder)
 	if err != nil {
 		return nil, err
 	}
-	dir, err := privateDir()
-	if err != nil {
-		return nil, err
-	}
-	removeOrphans(dir)
-	path := filepath.Join(dir, fmt.Sprintf("%.16x", sha256.Sum256([]byte(folder))))
+	removeOrphans(filepath.Dir(path))
 	if err := os.Symlink(folder, path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -43,6 +38,24 @@ func Map(folder string, size int) ([]byte, error) {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// Forget drops a folder's memory, as a boot would.
+func Forget(folder string) error {
+	_, path, err := locate(folder)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
+}
+
+// locate returns a folder's absolute path, and that of the file which holds its memory.
+func locate(folder string) (absolute, file string, err error) {
+	if absolute, err = filepath.Abs(folder); err != nil {
+		return "", "", err
+	}
+	dir, err := privateDir()
+	return absolute, filepath.Join(dir, fmt.Sprintf("%.16x", sha256.Sum256([]byte(absolute)))), err
 }
 
 // privateDir returns this user's folder under root. Anyone may create names there, so it checks the owner.

@@ -151,7 +151,7 @@ type Applied struct {
 	Roster *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The term of the last Restart entry.
 	RestartTerm uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
-	// Marks of the last few Restart entries, oldest first.
+	// Marks of the last few lossy Restart entries, oldest first.
 	Lineage       []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,9 +229,11 @@ type Head struct {
 	Vote   uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The entry before the log's first.
-	BaseIndex     uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseTerm      uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	Era           *Era   `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
+	BaseIndex uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTerm  uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
+	Era       *Era   `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
+	// The replica has caught up at some time since it was last empty.
+	CaughtUp      bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *Head) GetEra() *Era {
 		return x.Era
 	}
 	return nil
+}
+
+func (x *Head) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 // Era counts the times that a group went on without some of its voters, on an operator's word.
@@ -395,6 +404,8 @@ type Report struct {
 	Leading        bool     `protobuf:"varint,13,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Its disk was proved to hold all that it had ever acknowledged. See watermark.go.
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
+	// Its disk holds all of that if an operator's standing word is true. See absent.go.
+	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its roster is committed.
@@ -541,6 +552,13 @@ func (x *Report) GetLeading() bool {
 func (x *Report) GetIntact() bool {
 	if x != nil {
 		return x.Intact
+	}
+	return false
+}
+
+func (x *Report) GetPresumedIntact() bool {
+	if x != nil {
+		return x.PresumedIntact
 	}
 	return false
 }
@@ -1239,7 +1257,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\x06roster\x18\x03 \x01(\v2\x18.homeport.replica.RosterR\x06roster\x12!\n" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
-	"\alineage\x18\x05 \x03(\aR\alineage\"\xab\x01\n" +
+	"\alineage\x18\x05 \x03(\aR\alineage\"\xc8\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1247,12 +1265,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"base_index\x18\x04 \x01(\x04R\tbaseIndex\x12\x1b\n" +
 	"\tbase_term\x18\x05 \x01(\x04R\bbaseTerm\x12'\n" +
-	"\x03era\x18\x06 \x01(\v2\x15.homeport.replica.EraR\x03era\"T\n" +
+	"\x03era\x18\x06 \x01(\v2\x15.homeport.replica.EraR\x03era\x12\x1b\n" +
+	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\"T\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xab\x04\n" +
+	"heirNonces\"\xd4\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -1271,7 +1290,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
-	"\x06intact\x18\x1e \x01(\bR\x06intact\x12\x18\n" +
+	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
+	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
 	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xc8\x02\n" +
 	"\x05Pulse\x12\x14\n" +

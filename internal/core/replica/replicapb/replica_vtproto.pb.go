@@ -84,6 +84,7 @@ func (m *Head) CloneVT() *Head {
 	r.BaseIndex = m.BaseIndex
 	r.BaseTerm = m.BaseTerm
 	r.Era = m.Era.CloneVT()
+	r.CaughtUp = m.CaughtUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,6 +140,7 @@ func (m *Report) CloneVT() *Report {
 	r.Sound = m.Sound
 	r.Leading = m.Leading
 	r.Intact = m.Intact
+	r.PresumedIntact = m.PresumedIntact
 	r.Elected = m.Elected
 	r.RosterAnnounced = m.RosterAnnounced
 	if rhs := m.Pending; rhs != nil {
@@ -562,6 +564,18 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CaughtUp {
+		i--
+		if m.CaughtUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Era != nil {
 		size, err := m.Era.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -685,6 +699,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PresumedIntact {
+		i--
+		if m.PresumedIntact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Intact {
 		i--
@@ -1567,6 +1593,9 @@ func (m *Head) SizeVT() (n int) {
 		l = m.Era.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CaughtUp {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1659,6 +1688,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Intact {
+		n += 3
+	}
+	if m.PresumedIntact {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2422,6 +2454,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CaughtUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3086,6 +3138,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Intact = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedIntact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PresumedIntact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// armed returns a group of three whose watermarks are armed. If vouchAfter is set, all have the standing word.
+func armed(t *testing.T, vouchAfter time.Duration) (c *cluster, a, b, third *node) {
+	c = newCluster(t, 1, 3, 1)
+	c.vouchAfter = vouchAfter
+	c.start(c.nodes...)
+	c.write(5)
+	c.settle()
+	c.Run(time.Second)
+	return c, c.nodes[0], c.nodes[1], c.nodes[2]
+}
+
+func (c *cluster) wantLossy(want int) {
+	c.t.Helper()
+	if got := len(c.leader(0).group.applied.Lineage) - 1; got != want {
+		c.t.Fatalf("%d Restarts since the founding may have lost entries, want %d", got, want)
+	}
+}
+
+func TestAProvedReplicaRestartsWhileAVoterIsGone(t *testing.T) {
+	c, a, b, _ := armed(t, 0)
+	c.kill(a)
+	c.write(3)
+	c.killProcess(b)
+	c.start(b)
+	c.write(3)
+	c.wantRestarts(true)
+}
+
+func TestTwoProvedReplicasGoOnWithoutTheThird(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.isolate(third)
+	c.write(3)
+	c.killProcess(c.nodes...)
+	c.heal()
+	c.start(b, third)
+	c.write(3)
+	c.wantLossy(0)
+
+	// Nothing was forgotten, so the latecomer is only behind, and keeps what it has.
+	c.start(a)
+	kept := a.lists[0]
+	c.settle()
+	if a.lists[0] != kept {
+		t.Fatal("the replica that came late was erased")
+	}
+}
+
+func TestProvedReplicasGoOnWithoutAVoterThatReportedAndDied(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.isolate(a)
+	_ = a.lists[0].propose()
+	c.Run(50 * time.Millisecond)
+	c.killProcess(c.nodes...)
+	c.heal()
+	c.start(c.nodes...)
+	c.await("both to take a's log as their floor", time.Second, func() bool {
+		return b.lists[0].group.compared && third.lists[0].group.compared
+	})
+	c.kill(a)
+	if g := b.lists[0].group; !g.log.last().before(g.floor) {
+		t.Fatal("b was to be below its floor")
+	}
+	c.write(3)
+}
+
+// Only a and b had the last writes. Whatever the third has proved about itself, it cannot stand in for them.
+func TestOneProvedReplicaIsNotEnough(t *testing.T) {
+	for name, spoil := range map[string]func(c *cluster, b *node, old *vfs.MemFS){
+		"an old disk":                 func(_ *cluster, b *node, old *vfs.MemFS) { b.disk = old },
+		"an old disk, after a reboot": func(c *cluster, b *node, old *vfs.MemFS) { c.kill(b); b.disk = old },
+		"an old disk, started twice": func(c *cluster, b *node, old *vfs.MemFS) {
+			b.disk = old
+			c.start(b)
+			c.Run(2 * time.Second)
+			c.killProcess(b)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b, third := armed(t, 0)
+			old := b.copyOfDisk()
+			c.isolate(third)
+			c.write(3)
+			c.killProcess(c.nodes...)
+			c.heal()
+			spoil(c, b, old)
+			c.start(b, third)
+			c.wantWaiting(b, third)
+			c.start(a)
+			c.write(1)
+			c.settle()
+		})
+	}
+}
+
+func TestAStandingWordGoesOnAfterAPowerLossAndSaysSo(t *testing.T) {
+	c, a, b, third := armed(t, 12*time.Second)
+	c.isolate(third)
+	c.write(3)
+	c.kill(c.nodes...)
+	c.heal()
+	c.start(b, third)
+	c.wantWaiting(b, third)
+	c.write(3)
+	c.wantLossy(1)
+	c.start(a)
+	c.settle()
+}
+
+// The word says that no disk is old. It does not say that none is empty.
+func TestAStandingWordDoesNotCoverAnEmptiedDisk(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.isolate(third)
+	c.write(3)
+	c.kill(a)
+	c.wipe(b)
+	c.heal()
+	for range 2 {
+		c.start(b)
+		c.wantWaiting(b)
+		c.kill(b)
+	}
+	c.start(a, b)
+	c.write(1)
+	c.settle()
+}
