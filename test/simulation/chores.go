@@ -2,9 +2,7 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"strings"
-	"time"
 
 	"tidewell.dev/homeport/internal/history"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -48,24 +46,7 @@ func (f *fault) destroyNode() {
 	if f.diskLost[f.region] || f.nodesPerRegion == 3 {
 		return
 	}
-	f.diskLost[f.region], f.destroyed[f.region] = true, f.victim
-	f.note(f.kind, f.victim.name).End = 0
-	f.kill(f.victim, true)
-}
-
-// vouchForSurvivors is the one thing that recovery may need of an operator. A copy that restarted
-// while a voter was gone for good cannot compare logs with it. If none restarted, nobody helps.
-func (r *run) vouchForSurvivors() {
-	for _, region := range regions {
-		crashed := func(p *process) bool {
-			return p != r.destroyed[region] &&
-				slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool { return f.Kind == history.Crash && f.Target == p.name })
-		}
-		if r.destroyed[region] != nil && slices.ContainsFunc(r.nodes[region], crashed) {
-			r.world.Run(3 * time.Second) // so that every node that is coming back is known to be up
-			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouchFor("disks"))))
-		}
-	}
+	f.destroy(f.victim)
 }
 
 // bulkLoad writes enough that batches, undos and snapshots take several steps, and Raft's logs are truncated.

@@ -41,6 +41,9 @@ type process struct {
 	oldDisk *vfs.MemFS
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
+	// unproved says that it has restarted without the watermark's proof, or on another disk.
+	unproved bool
+	lives    int
 
 	// machine and core are nil between lives.
 	machine *sim.Machine
@@ -77,7 +80,7 @@ func (r *run) config(p *process) core.Config {
 	c := core.Config{
 		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
-		ReplaceAfter: r.replaceAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
+		ReplaceAfter: r.replaceAfter, VouchAfter: r.vouchAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
 		Watermark: p.watermark[:],
 		Traffic:   func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
@@ -98,6 +101,8 @@ func (r *run) config(p *process) core.Config {
 func (r *run) start(p *process) {
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
+	p.unproved = p.unproved || p.lives > 0 && [8]byte(p.watermark[:]) == [8]byte{}
+	p.lives++
 	if r.charged && p != r.witness {
 		m.Processor = processorOf(p)
 	}

@@ -22,15 +22,19 @@ var encores = []faultKind{
 
 // encore tells one of them. It has its own random numbers, as planBadLinks has.
 func (r *run) encore(plan *rand.Rand) {
-	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
-	if len(r.destroyed) > 0 {
+	if r.reopen(); len(r.destroyed) > 0 {
 		return
 	}
 	kind := pick(plan, encores...)
-	r.lasting = nil // they have ended, and excuse nothing that follows
 	r.clients.start()
 	kind.inject(&fault{run: r, kind: kind.name, rand: plan, region: pick(plan, regions[:]...)})
 	r.calmDown()
+}
+
+// reopen lets a run go on after it has been judged.
+func (r *run) reopen() {
+	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
+	r.lasting = nil // they have ended, and excuse nothing that follows
 }
 
 // impairUntilCalm puts an impairment in force for the rest of the story.

@@ -77,10 +77,15 @@ type run struct {
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
 	r := newRun(seed, logs, drawSetting)
+	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
+	ordeals := []func(){r.suffer}
 	if plan := rand.New(rand.NewPCG(seed, 43)); !r.twoSites && plan.IntN(2) == 0 {
-		return r.through(r.suffer, func() { r.encore(plan) })
+		ordeals = append(ordeals, func() { r.encore(plan) })
 	}
-	return r.through(r.suffer)
+	if plan := rand.New(rand.NewPCG(seed, 61)); plan.IntN(2) == 0 {
+		ordeals = append(ordeals, func() { r.blackOut(plan) })
+	}
+	return r.through(ordeals...)
 }
 
 // through forms the cluster, and puts it through each ordeal in turn. The history is judged after each, so that

@@ -25,6 +25,9 @@ type setting struct {
 	// leases is the lengths that a node may have. It draws one at every start.
 	leases []lease.Length
 
+	// vouchAfter is zero unless the operator has given the standing word that no disk is ever an old copy.
+	vouchAfter time.Duration
+
 	// charged says that work takes processor time.
 	charged bool
 
@@ -78,6 +81,9 @@ func (s setting) String() string {
 	}
 	if s.pieceBytes != 0 {
 		mode += fmt.Sprintf(", snapshots in pieces of %d bytes", s.pieceBytes)
+	}
+	if s.vouchAfter != 0 {
+		mode += fmt.Sprintf(", vouching after %v", s.vouchAfter)
 	}
 	mode += fmt.Sprintf(", leases of %v", s.leases)
 	var kinds []string
