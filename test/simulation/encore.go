@@ -34,6 +34,11 @@ func (r *run) encore(plan *rand.Rand) {
 // reopen lets a run go on after it has been judged.
 func (r *run) reopen() {
 	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
+	for region, takeovers := range r.ruled {
+		for i, t := range takeovers {
+			takeovers[i].traceless = t.traceless || r.excused(t.at) && r.truth.disksLost[region] >= t.at
+		}
+	}
 	r.lasting = nil // they have ended, and excuse nothing that follows
 }
 

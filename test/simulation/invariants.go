@@ -41,6 +41,9 @@ type takeover struct {
 type ripening struct {
 	at           time.Duration
 	term, doubts uint64
+	// traceless says that an earlier ordeal made it on a false word and then lost its disks. The other region never
+	// stopped, so nothing can make up for it: docs/promises.md has that exception.
+	traceless bool
 }
 
 // watch checks, again and again, that no node holds a lease that the other region has waited out.
@@ -58,12 +61,12 @@ func (r *run) watch() {
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
 			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
-			r.ruled[p.region()] = append(r.ruled[p.region()], ripening{r.world.Now(), t.term, v.Standing.Doubts})
+			r.ruled[p.region()] = append(r.ruled[p.region()], ripening{at: r.world.Now(), term: t.term, doubts: v.Standing.Doubts})
 		}
 		for _, t := range r.ruled[other] {
 			// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
 			madeUpFor := r.regionLost == other && v.Standing.Doubts > t.doubts
-			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !t.traceless && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), t.term)
 			}
 		}
