@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -171,4 +172,25 @@ func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {
 	c.expect(pb.Code_CODE_TOO_LARGE, east, force(items[0].Id))
 	equal(c, "the discard omits", c.must(east, resolve(items[0].Id, true)).GetResolved().CurrentOmitted, true)
 	equal(c, "the replay's current", string(c.must(east, resolve(items[1].Id, false)).GetResolved().Ops[0].Current), "1")
+}
+
+// East is falsely vouched for on empty disks and wins, so the tenant's creation is stranded after a doubt has raised it.
+func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", west)
+	c.kill(east)
+	c.restartWith(west, c.disks(west))
+	c.start(east)
+	raised := c.epochOfAWrite(west, "acme")
+	equal(c, "that it was raised", raised > 1_000_000, true)
+	c.kill(west)
+	c.restartWith(east, nil)
+	c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })
+	c.must(east, confirmDown(west))
+	c.Run(10 * time.Second)
+	c.start(west)
+	c.converge()
+	equal(c, "that the tenant exists", c.tenant(east, "acme") != nil, false)
+	equal(c, "what was refused", c.replayAll(east), "")
+	equal(c, "that the new epoch is higher", c.epochOfAWrite(east, "acme") > raised, true)
 }

@@ -75,7 +75,9 @@ func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
 		c.close(done) // it was forced, which says that the two tenants are one
 		return
 	}
-	epoch := ownership.NextEpoch(item.Write.Epoch+2*uint64(len(c.state.Takeovers)), c.here)
+	// The undone tenant may have been through every takeover and every raise.
+	used := item.Write.Epoch + 2*uint64(len(c.state.Takeovers)) + c.account.Outbox.Doubts*epochsPerDoubt
+	epoch := ownership.NextEpoch(used, c.here)
 	c.appendCreation(&shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
 }
 
