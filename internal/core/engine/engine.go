@@ -7,17 +7,12 @@
 package engine
 
 import (
-	"errors"
 	"iter"
 	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// ErrDamaged marks an error that says that files do not hold what was written to them. The caller
-// may then erase the data. So a refusal by the operating system, such as a full disk, must never have it.
-var ErrDamaged = errors.New("damaged data")
 
 // Config says where an engine keeps its files and what it may use.
 type Config struct {
@@ -35,8 +30,7 @@ type Config struct {
 	NewJob func() (rest func())
 }
 
-// Opener opens an engine's folder, which may be empty. If the error is ErrDamaged, the caller sets the
-// whole folder aside.
+// Opener opens an engine's folder, which may be empty. Damage does not make it fail, and makes it delete nothing.
 type Opener func(Config) (Engine, error)
 
 // Engine holds all of a node's spaces.
@@ -45,22 +39,12 @@ type Engine interface {
 	Spaces() ([]SpaceID, error)
 	// Space returns a space, which is empty if nothing was ever saved in it. It does not block.
 	Space(SpaceID) Space
-	// TakeDamage returns the damage that was found since the last call. It does not block.
-	TakeDamage() []Damage
 	Stats() Stats
 	// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether there may be more.
 	// An engine starts no work of its own. Calls never overlap. After a failure the spaces hold what they did before.
 	Compact() (more bool, err error)
 	// Close comes after every view and iterator is closed, and nothing comes after it.
 	Close() error
-}
-
-// Damage is a file that failed a check. Its spaces' reads may fail until they are replaced.
-type Damage struct {
-	File string
-	// Keys covers all that the file may have held.
-	Keys Range
-	Err  error
 }
 
 // Stats say how an engine is coping.
@@ -97,6 +81,12 @@ type Space interface {
 	View() View
 	// Save makes changes atomically and durably.
 	Save(Changes) error
+	// Damage lists what reads have failed on, in order of key, until Repair or Replace. It does not block.
+	Damage() []*Damage
+	// Repair is given a value or nil for each of some damage. It saves those that have the checksum of what the
+	// key holds now, and forgets damage that is no longer there. So it never changes what the space holds,
+	// whatever it is given, and it may overlap any other call.
+	Repair(damage []*Damage, values [][]byte) error
 	// NewBuilder begins other contents for the space. It does not block.
 	NewBuilder() Builder
 	// Replace swaps the space's keys for those of a finished builder, or for none if that is nil,
@@ -144,6 +134,8 @@ type Changes struct {
 type Builder interface {
 	// Set copies a key, which must be greater than the last, and its value.
 	Set(key, value []byte)
+	// SetDamaged is Set for a value of which only the checksum is left. Reads of it fail until it is repaired.
+	SetDamaged(key []byte, sum Checksum)
 	// Pause ends a run of calls to Set, and returns the first error so far.
 	Pause() error
 	// Finish comes before Replace.

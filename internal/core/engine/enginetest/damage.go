@@ -1,6 +1,7 @@
 package enginetest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -35,6 +36,9 @@ func (r *trial) spoil(fs vfs.FS) {
 	names := r.fileNames(fs)
 	name := names[r.IntN(len(names))]
 	data, other := r.contents(fs, name), r.contents(fs, names[r.IntN(len(names))])
+	if len(data) == 0 {
+		return
+	}
 	at := r.IntN(len(data))
 	sector := data[at&^511 : min(at&^511+512, len(data))]
 	r.must(fs.Remove(storeDir + name))
@@ -60,7 +64,8 @@ func (r *trial) spoil(fs vfs.FS) {
 	r.must(errors.Join(err, file.Close()))
 }
 
-// spreadDamage saves and compacts over a spoiled file before anything has read it. Neither may give its bytes a new checksum.
+// spreadDamage saves and compacts over spoiled files before anything has read them. Neither may give their bytes a new
+// checksum. One spoiled file may cost nothing but values, and Repair must mend those.
 func spreadDamage(t *testing.T, open engine.Opener, seed uint64) {
 	fs := vfs.NewMem()
 	r := newTrial(t, open, seed, fs)
@@ -68,30 +73,30 @@ func spreadDamage(t *testing.T, open engine.Opener, seed uint64) {
 		r.grow(1)
 	}
 	r.close()
-	r.spoil(fs)
-	r.engine = r.mustOpen(fs)
-
-	// A space that cannot be opened may be left empty, which to Raft is a wiped disk. The others must not suffer for it.
-	listed, err := r.engine.Spaces()
-	r.must(err)
-	had := len(r.models)
-	if maps.DeleteFunc(r.models, func(id engine.SpaceID, m model) bool { return len(m) > 0 && !slices.Contains(listed, id) }); len(r.models) < had-1 {
-		t.Fatalf("one file cost %d spaces", had-len(r.models))
+	spoiled := 1 + max(0, r.IntN(12)-6)
+	for range spoiled {
+		if len(r.fileNames(fs)) > 0 {
+			r.spoil(fs)
+		}
 	}
+	r.engine = r.mustOpen(fs)
+	if listed, _ := r.engine.Spaces(); spoiled > 1 { // both manifests may be gone
+		maps.DeleteFunc(r.models, func(id engine.SpaceID, _ model) bool { return !slices.Contains(listed, id) })
+	}
+
 	for range r.IntN(12) {
 		id := r.space()
 		edit := r.edit(id)
 		if err := r.engine.Space(id).Save(edit.Changes()); err == nil {
 			r.models[id] = r.models[id].after(edit)
 		} else {
-			r.healIfDamaged(err)
+			r.heal(id, err, spoiled > 1)
 		}
-		r.healIfDamaged(r.compact())
+		r.must(r.compact())
 	}
 	for _, id := range spaceIDs {
-		if err := r.readEveryWay(id); err != nil {
-			r.healIfDamaged(err)
-			r.must(r.readEveryWay(id))
+		for err := r.readEveryWay(id); err != nil; err = r.readEveryWay(id) {
+			r.heal(id, err, spoiled > 1)
 		}
 	}
 }
@@ -111,18 +116,26 @@ func (r *trial) readEveryWay(id engine.SpaceID) error {
 	return cmp.Or(err, r.probe(space, id, want))
 }
 
-// healIfDamaged replaces the spaces that the engine reports, as a node would.
-func (r *trial) healIfDamaged(err error) {
-	if !errors.Is(err, engine.ErrDamaged) {
-		r.must(err)
+// heal repairs the damage that a read has met, as a node would. It first offers wrong values, which must not be taken.
+func (r *trial) heal(id engine.SpaceID, err error, mayReplace bool) {
+	r.Helper()
+	space := r.engine.Space(id)
+	known := space.Damage()
+	if !errors.Is(err, engine.ErrDamaged) || len(known) == 0 || known[0].Key == nil && !mayReplace {
+		r.Fatalf("a read failed with %q, and the damage that is known is %v", err, known)
+	}
+	if known[0].Key == nil {
+		r.must(replace(space, r.models[id]))
 		return
 	}
-	reports := r.engine.TakeDamage()
-	if len(reports) == 0 {
-		r.Fatalf("damage was met and not reported: %v", err)
+	var wrong, right [][]byte
+	for _, d := range known {
+		wrong, right = append(wrong, bytes.Repeat([]byte{1}, int(d.Checksum.Size))), append(right, r.models[id][string(d.Key)])
 	}
-	for _, report := range reports {
-		id := engine.SpaceOf(report.Keys.Start)
-		r.must(replace(r.engine.Space(id), r.models[id]))
+	r.must(space.Repair(known, wrong))
+	if err := space.Repair(known, right); errors.Is(err, engine.ErrDamaged) {
+		r.heal(id, err, mayReplace)
+	} else if r.must(err); slices.Contains(space.Damage(), known[0]) {
+		r.heal(id, known[0], mayReplace && space.Damage()[0].Key == nil)
 	}
 }

@@ -128,37 +128,18 @@ func (r *trial) recovers(image vfs.FS, changing engine.SpaceID, orElse model) {
 	r.holds(e, changing, orElse)
 }
 
-// damage flips a bit. An engine may take it for a torn write, and open as it was earlier: to Raft that is an old disk.
+// damage flips a bit. Once the values that it costs are supplied, every space must hold just what it did.
 func damage(t *testing.T, open engine.Opener, seed uint64) {
 	disk := vfs.NewMem()
 	r := newTrial(t, open, seed, disk)
-	histories := map[engine.SpaceID][]model{}
-	for range 10 {
-		for _, id := range spaceIDs {
-			histories[id] = append(histories[id], r.models[id])
-		}
-		r.grow(1)
-	}
+	r.grow(10)
 	r.close()
 	r.flipABit(disk)
-
-	var err error
-	if r.engine, err = Open(t, open, disk, dataDir); errors.Is(err, engine.ErrDamaged) {
-		return
-	}
-	r.must(err)
+	r.engine = r.mustOpen(disk)
 	for _, id := range spaceIDs {
-		got, err := read(r.engine.Space(id), id.Span())
-		if err == nil && !slices.ContainsFunc(append(histories[id], r.models[id]), got.equal) {
-			t.Fatalf("space %d has %d keys, and never had just those", id, len(got))
-		}
-		if err == nil {
-			err = r.probe(r.engine.Space(id), id, got)
-		}
-		if errors.Is(err, engine.ErrDamaged) {
-			r.heal(id)
-		} else {
-			r.must(err)
+		if err := r.readEveryWay(id); err != nil {
+			r.heal(id, err, false)
+			r.must(r.readEveryWay(id))
 		}
 	}
 }
@@ -173,16 +154,6 @@ func (r *trial) flipABit(disk *vfs.MemFS) {
 			return
 		}
 	}
-}
-
-func (r *trial) heal(id engine.SpaceID) {
-	if !slices.ContainsFunc(r.engine.TakeDamage(), func(d engine.Damage) bool { return d.Keys.Overlaps(id.Span()) }) {
-		r.Fatalf("a read of space %d met damage that was not reported", id)
-	}
-	space := r.engine.Space(id)
-	r.must(space.Replace(nil))
-	r.must(replace(space, r.models[id]))
-	r.must(r.probe(space, id, r.models[id]))
 }
 
 // concurrentReaders has each Save move a log on by one entry, and set two other keys to its number.

@@ -108,7 +108,7 @@ func (r *trial) failingCompaction(disk *faultyDisk, allowed int) mishap {
 // survive judges a mishap: by what a power loss would leave, and by what a new process finds on the same disk.
 func (r *trial) survive(disk *faultyDisk, m mishap) {
 	r.Helper()
-	if m.err != nil && (!disk.refused || errors.Is(m.err, engine.ErrDamaged) || !errors.Is(m.err, disk.refusal)) {
+	if m.err != nil && (!disk.refused || errors.Is(m.err, engine.ErrDamaged) && !disk.refusedRead || !errors.Is(m.err, disk.refusal)) {
 		r.Fatalf("the disk refused: %v, with %q; the engine said %q", disk.refused, disk.refusal, m.err)
 	}
 	disk.mend()

@@ -18,6 +18,7 @@ type faultyDisk struct {
 	allowed, refusals int
 	refusal           syscall.Errno
 	refused           bool
+	refusedRead       bool
 	// removed is the files whose removal no sync has made durable yet.
 	removed []string
 }
@@ -32,7 +33,7 @@ func newFaultyDisk(files *vfs.MemFS, random *rand.Rand) *faultyDisk {
 // to the disk is the same as the death of the process.
 func (d *faultyDisk) failAfter(operations int) {
 	const forever = 1 << 30
-	d.allowed, d.refused = operations, false
+	d.allowed, d.refused, d.refusedRead = operations, false, false
 	switch d.random.IntN(3) {
 	case 0:
 		d.refusal, d.refusals = syscall.ENOSPC, forever
@@ -48,7 +49,7 @@ func (d *faultyDisk) mend() { d.refusals = 0 }
 func (d *faultyDisk) inject(op errorfs.Op) error {
 	if d.allowed--; d.allowed < 0 && d.refusals > 0 && (d.refusal != syscall.ENOSPC || needsRoom(op.Kind)) {
 		d.refusals--
-		d.refused = true
+		d.refused, d.refusedRead = true, d.refusedRead || op.Kind.ReadOrWrite() == errorfs.OpIsRead
 		return d.refusal
 	}
 	if op.Kind == errorfs.OpRemove {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // indexPerStep is how many times its tuning.stepBytes a step may look through, since looking is cheaper than moving.
@@ -18,6 +20,8 @@ type sweep struct {
 	victims map[uint64]bool
 	// next is a key before which nothing points into them.
 	next []byte
+	// metDamage says that something was left in them because it could not be read.
+	metDamage bool
 }
 
 // Compact implements engine.Engine. It sweeps one space at a time, so that only one has moved values twice on the disk.
@@ -26,7 +30,7 @@ func (st *Store) Compact() (more bool, err error) {
 	var neediest *space
 	var greatest float64
 	for _, s := range st.allSpaces() {
-		if s.tidy() {
+		if s.tidy() || len(s.damage.suspects(s.current.Load(), false)) > 0 {
 			return true, s.compact(c)
 		}
 		if need := s.current.Load().need(c); need >= 1 && need > greatest && len(s.current.Load().victims(c)) > 0 {
@@ -53,7 +57,11 @@ func (s *space) compact(c conditions) error {
 	defer s.changing.Unlock()
 	from, sw := s.current.Load(), s.sweep
 	if s.sweep = nil; sw == nil {
-		sw = &sweep{victims: from.victims(c)}
+		if sw = (&sweep{victims: s.damage.suspects(from, false)}); len(sw.victims) == 0 {
+			sw.victims = from.victims(c)
+		} else {
+			s.store.log.Error("files of the store are damaged; moving what is live out of them", "group", s.id, "files", len(sw.victims))
+		}
 	}
 	if len(sw.remaining(from)) == 0 {
 		return nil
@@ -66,7 +74,10 @@ func (s *space) compact(c conditions) error {
 	switch left := sw.remaining(st.next); {
 	case len(left) == 0:
 	case ended:
-		return st.next.damaged(left[0], errors.New("it is counted as live, but nothing points into it"))
+		s.damage.sweptInVain(left)
+		if !sw.metDamage {
+			s.store.log.Error("a bug in the store: a file is counted as live, but nothing points into it", "file", s.segmentPath(left[0]))
+		}
 	default:
 		s.sweep = sw
 	}
@@ -75,7 +86,7 @@ func (s *space) compact(c conditions) error {
 
 // remaining returns the victims that a version still has.
 func (sw *sweep) remaining(v *version) []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(sw.victims)), func(number uint64) bool { return v.segments[number].file == nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sw.victims)), func(number uint64) bool { return !v.has(number) })
 }
 
 func (sw *sweep) moves(p payload) bool { return p.located() && sw.victims[p.location().segment] }
@@ -109,36 +120,46 @@ func (st *step) run() (ended bool) {
 	return i == len(pages)
 }
 
-// clear adds a page to the draft with nothing left in the victims.
+// clear adds a page to the draft with nothing left in the victims but what cannot be read.
 func (st *step) clear(p page) {
 	sw := st.sweep
 	rewrites := st.underfull() || sw.victims[p.base.at.segment] || p.delta != nil && sw.victims[p.delta.at.segment]
 	var base block
 	delta, err := st.from.peek(p.delta, &st.deltaBuffer)
-	st.check(err)
-	if rewrites = rewrites || delta.holds(sw.moves); rewrites || p.locates {
+	if rewrites = rewrites || delta.holds(sw.moves); err == nil && (rewrites || p.locates) {
 		base, err = st.from.peek(p.base, &st.baseBuffer)
-		st.check(err)
 	}
 	st.looked += len(base) + len(delta)
-	if rewrites || base.holds(sw.moves) {
+	if st.readable(err) && (rewrites || base.holds(sw.moves)) {
 		st.rewrite(p, base, delta, st.move)
 	} else {
 		st.keep(p)
 	}
 }
 
-// move copies a value out of a victim. It checks the old checksum, or it would give damage a good new one.
-func (st *step) move(p payload) payload {
+// move copies a value out of a victim, unless it is damaged.
+func (st *step) move(key []byte, p payload) payload {
 	if !st.sweep.moves(p) || st.err != nil {
 		return p
 	}
-	at := p.location()
-	value, err := st.victims.read(st.from, at)
-	st.check(err)
-	st.release(at)
 	if st.moved++; st.moved%restEvery == 0 {
 		st.rest()
 	}
-	return st.store(value)
+	at := p.location()
+	value, err := st.victims.read(st.from, key, at)
+	if !st.readable(err) {
+		return p
+	}
+	st.release(at)
+	return st.store(key, value)
+}
+
+// readable reports whether a read succeeded. Damage does not end the step.
+func (st *step) readable(err error) bool {
+	if errors.Is(err, engine.ErrDamaged) {
+		st.sweep.metDamage = true
+	} else {
+		st.check(err)
+	}
+	return err == nil
 }

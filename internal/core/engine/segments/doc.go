@@ -12,7 +12,8 @@
 // Each change makes a draft of the next version in new segments (draft.go), and commits it by replacing the
 // space's manifest (manifest.go), which lists the pages and the segments. Opening reads only the manifests.
 // A segment is deleted when nothing in it is live, and compaction moves what is left in the emptiest (compact.go).
-// After a start, all are checked in the background (scrub.go).
+// After a start, all are checked in the background (scrub.go). The index is kept twice, and a damaged value is kept
+// until another replica has supplied it (damage.go).
 //
 // # Invariants
 //
@@ -21,4 +22,5 @@
 //     once a manifest without it is. So a crash leaves one version whole, and perhaps files that nothing names.
 //   - A segment's count of live bytes is exactly what the version's pages can reach in it.
 //   - Nothing that is read from a file is used before its checksum has been checked.
+//   - No failed read makes a space hold less. Only Save and Replace change what it holds.
 package segments

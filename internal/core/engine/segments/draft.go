@@ -5,8 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
+
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 // draft is the next version of a space while it is being written. It is given the pages in order, each either
@@ -37,10 +38,10 @@ type draft struct {
 // newDraft begins a version with another's segments and no pages. A small one goes into a single segment.
 func newDraft(from *version, small bool, rest func()) *draft {
 	s := from.space
-	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s}, deltas: &stream{space: s}}
+	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true}}
 	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
 	if small {
-		d.bases, d.deltas = d.values, d.values
+		d.values, d.deltas = d.bases, d.bases
 	}
 	return d
 }
@@ -51,7 +52,7 @@ func (d *draft) write(to *stream, data []byte) location {
 	if to.size >= segmentBytes {
 		d.endSegment(to)
 	}
-	if d.err == nil && to.file == nil {
+	if d.err == nil && to.files == nil {
 		d.err = to.begin()
 		d.created = append(d.created, to.segment)
 	}
@@ -60,30 +61,35 @@ func (d *draft) write(to *stream, data []byte) location {
 	}
 	at, err := to.append(data)
 	d.check(err)
-	d.written += at.stored()
+	d.written += len(data)
 	return at
 }
 
 // endSegment adds a stream's segment to the version. All of it is live, since a draft writes each key only once.
 func (d *draft) endSegment(s *stream) {
-	if s.file == nil || d.err != nil {
+	if s.files == nil || d.err != nil {
 		return
 	}
 	if d.err = s.end(); d.err == nil {
-		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.sum}
+		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.sum, mirrored: s.mirrored}
 		if opened.file, d.err = d.space.openSegment(s.segment); d.err == nil {
 			d.next.segments[s.segment] = opened
 		}
 	}
 }
 
-// store returns a payload for a value, or for a deletion if that is nil. It lasts until the next call.
-func (d *draft) store(value []byte) payload {
+// store returns a payload for a key's value, or for a deletion if that is nil. It lasts until the next call.
+//
+// A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no other
+// replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
+func (d *draft) store(key, value []byte) payload {
 	switch {
 	case value == nil:
 		return nil
 	case len(value) <= mostInlineBytes:
 		d.payload = append(append(d.payload[:0], 0), value...)
+	case len(key) <= sectionBytes:
+		d.payload = d.write(d.deltas, value).appendTo(d.payload[:0])
 	default:
 		d.payload = d.write(d.values, value).appendTo(d.payload[:0])
 	}
@@ -93,8 +99,8 @@ func (d *draft) store(value []byte) payload {
 // release counts what lies at a location as dead.
 func (d *draft) release(at location) {
 	s := d.next.segments[at.segment]
-	if s.live -= int64(at.stored()); s.live < 0 && d.err == nil {
-		d.err = d.space.current.Load().damaged(at.segment, fmt.Errorf("its count of live bytes fell to %d", s.live))
+	if s.live -= int64(at.size); s.live < 0 && d.err == nil {
+		d.err = fmt.Errorf("a bug in the store: the count of live bytes in %s fell to %d", d.space.segmentPath(at.segment), s.live)
 	}
 	d.next.segments[at.segment] = s
 }
@@ -129,7 +135,7 @@ func (d *draft) keep(p page) {
 }
 
 // rewrite adds the keys of a page's blocks, each with what keep makes of its payload.
-func (d *draft) rewrite(p page, base, delta block, keep func(payload) payload) {
+func (d *draft) rewrite(p page, base, delta block, keep func(key []byte, p payload) payload) {
 	if d.pending.size() == 0 {
 		d.low, d.hot = p.low, false
 	}
@@ -138,7 +144,7 @@ func (d *draft) rewrite(p page, base, delta block, keep func(payload) payload) {
 	d.releaseBlock(p.delta)
 	var keys overlay
 	for keys.seek(base, delta, nil); keys.skipDeleted(); keys.next() {
-		d.add(keys.at.key, keep(keys.at.payload))
+		d.add(keys.at.key, keep(keys.at.key, keys.at.payload))
 	}
 	if !d.underfull() {
 		d.endPage()
@@ -189,7 +195,7 @@ func (d *draft) finish() error {
 // discard removes the segments of a draft that no manifest names.
 func (d *draft) discard() (err error) {
 	for _, s := range []*stream{d.values, d.bases, d.deltas} {
-		if s.file != nil {
+		if s.files != nil {
 			_ = s.close() // its contents no longer matter
 		}
 	}
@@ -197,24 +203,46 @@ func (d *draft) discard() (err error) {
 		if file := d.next.segments[number].file; file != nil {
 			_ = file.Close() // it was only read
 		}
-		if failure := d.space.store.fs.Remove(d.space.segmentPath(number)); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
+		err = errors.Join(err, d.space.removeSegment(number, true))
 	}
 	d.created = nil
 	return err
 }
 
 // builder implements engine.Builder.
-type builder struct{ *draft }
+type builder struct {
+	*draft
+	// damaged are the segments with a value that was given as damaged.
+	damaged map[uint64]bool
+}
 
 func (b builder) Set(key, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	b.add(key, b.store(value))
+	b.add(key, b.store(key, value))
+}
+
+// SetDamaged writes zeros in the value's place, so that it is damaged here just as it is where it came from.
+func (b builder) SetDamaged(key []byte, sum engine.Checksum) {
+	at := b.write(b.values, make([]byte, sum.Size))
+	at.crc = sum.CRC
+	b.damaged[at.segment] = true
+	b.add(key, at.appendTo(nil))
+}
+
+// Finish spoils the checksums of the files with such values, so that the scrub of every later start finds them.
+func (b builder) Finish() error {
+	if err := b.finish(); err != nil {
+		return err
+	}
+	for number := range b.damaged {
+		s := b.next.segments[number]
+		s.sum++
+		b.next.segments[number] = s
+	}
+	return nil
 }
 
 func (b builder) Pause() error   { return b.err }
-func (b builder) Finish() error  { return b.finish() }
 func (b builder) Discard() error { return b.discard() }

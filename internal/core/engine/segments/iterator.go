@@ -31,6 +31,9 @@ var iterators = sync.Pool{New: func() any { return new(iterator) }}
 
 // Iterate implements engine.Reader.
 func (v *version) Iterate(within engine.Range) (engine.Iterator, error) {
+	if v.unreadable != nil {
+		return nil, v.unreadable
+	}
 	v.readers.Add(1)
 	it := iterators.Get().(*iterator)
 	it.version, it.within, it.err, it.opened, it.page = v, within, nil, 0, -1
@@ -111,7 +114,7 @@ func (it *iterator) Value() ([]byte, error) {
 	if p := it.keys.at.payload; p.inline() {
 		return p[1:], nil
 	}
-	return it.values.read(it.version, it.keys.at.payload.location())
+	return it.values.read(it.version, it.Key(), it.keys.at.payload.location())
 }
 
 func (it *iterator) Error() error { return it.err }

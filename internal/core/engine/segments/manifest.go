@@ -2,9 +2,11 @@ package segments
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"slices"
@@ -13,16 +15,32 @@ import (
 	"tidewell.dev/homeport/internal/core/replica/durable"
 )
 
-// A manifest is a version: the number of segments; each one's number, size, live bytes, date and checksum; a block that maps
-// the pages' bounds to the rest of what a page is; and a checksum. An empty space has none.
+// A manifest is a version: the number of segments; each one's number, size, live bytes, date, checksum and whether it
+// is mirrored; a block that maps the pages' bounds to the rest of what a page is; and a checksum. An empty space has none.
+//
+// It is kept in two files. A crash may leave them different, and then either will do: the change that was under
+// way had not been reported as done, and had deleted no segment.
 
 const (
-	manifestName = "MANIFEST-%d"
-	segmentName  = "%d-%d.seg"
+	manifestName  = "MANIFEST-%d"
+	segmentName   = "%d-%d.seg"
+	mirrorSuffix  = ".mirror"
+	checksumBytes = 4
 )
 
 func (s *space) manifestPath() string {
 	return s.store.fs.PathJoin(s.store.dir, fmt.Sprintf(manifestName, s.id))
+}
+
+func (s *space) manifestPaths() []string {
+	return []string{s.manifestPath(), s.manifestPath() + mirrorSuffix}
+}
+
+func (s *space) segmentPaths(number uint64, mirrored bool) []string {
+	if path := s.segmentPath(number); mirrored {
+		return []string{path, path + mirrorSuffix}
+	}
+	return []string{s.segmentPath(number)}
 }
 
 func (s *space) segmentPath(number uint64) string {
@@ -39,17 +57,22 @@ func (s *space) stageManifest(v *version) error {
 		return err
 	}
 	manifest := v.encode()
-	s.store.written.Add(uint64(len(manifest)))
-	return durable.Stage(s.store.fs, s.manifestPath(), manifest)
+	for _, path := range s.manifestPaths() {
+		s.store.written.Add(uint64(len(manifest)))
+		if err := durable.Stage(s.store.fs, path, manifest); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // switchManifest makes a version that has been staged the one that the next start will find.
 func (s *space) switchManifest(v *version) error {
 	files := s.store.fs
 	if !v.empty() {
-		return durable.Switch(files, s.manifestPath())
+		return durable.Switch(files, s.manifestPaths()...)
 	}
-	if err := files.Remove(s.manifestPath()); !errors.Is(err, fs.ErrNotExist) && err != nil {
+	if err := s.store.remove(s.manifestPaths()); err != nil {
 		return err
 	}
 	return durable.SyncFolder(files, s.store.dir)
@@ -59,7 +82,7 @@ func (v *version) encode() []byte {
 	b := appendNumbers(make([]byte, 0, 16*len(v.segments)+48*len(v.pages)), uint64(len(v.segments)))
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s := v.segments[number]
-		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made), uint64(s.sum))
+		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made), uint64(s.sum), numberOf(s.mirrored))
 	}
 	pages := blockWriter{entries: b[len(b):]}
 	var described []byte
@@ -68,42 +91,41 @@ func (v *version) encode() []byte {
 		pages.add(p.low, described)
 	}
 	b = append(b, pages.finish()...)
-	return binary.LittleEndian.AppendUint32(b, checksum(v.space.id, location{}, b))
+	return binary.LittleEndian.AppendUint32(b, v.space.manifestChecksum(b))
 }
 
+// manifestChecksum also fails for another space's manifest.
+func (s *space) manifestChecksum(b []byte) uint32 { return crc32.Update(uint32(s.id), castagnoli, b) }
+
 func (p page) appendTo(b []byte) []byte {
-	var locates uint64
-	if p.locates {
-		locates = 1
-	}
-	if b = appendNumbers(p.base.at.appendTo(b), locates); p.delta != nil {
+	if b = appendNumbers(p.base.at.appendTo(b), numberOf(p.locates)); p.delta != nil {
 		b = appendNumbers(p.delta.at.appendTo(b), uint64(p.spent))
 	}
 	return b
 }
 
 func decodePage(low []byte, n numbers) page {
-	p := page{low: bytes.Clone(low), base: &handle{at: n.location()}, locates: n.next() == 1}
+	p := page{low: bytes.Clone(low), base: &handle{at: n.location()}, locates: n.flag()}
 	if len(n) > 0 {
 		p.delta, p.spent = &handle{at: n.location()}, uint32(n.next())
 	}
 	return p
 }
 
-// readManifest returns the version that is on disk, with its segments not yet opened.
-func (s *space) readManifest() (*version, error) {
-	b, err := durable.ReadFile(s.store.fs, s.manifestPath())
-	if err != nil {
-		return nil, err
-	}
+// readManifest returns the version that is in one of the two files, with its segments not yet opened.
+func (s *space) readManifest(path string) (*version, error) {
+	b, err := durable.ReadFile(s.store.fs, path)
 	end := len(b) - checksumBytes
-	if end <= 0 || checksum(s.id, location{}, b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil, fmt.Errorf("%w: %s fails its checksum", engine.ErrDamaged, s.manifestPath())
+	if err == nil && (end <= 0 || s.manifestChecksum(b[:end]) != binary.LittleEndian.Uint32(b[end:])) {
+		err = errors.New("it fails its checksum")
+	}
+	if err != nil {
+		return nil, &engine.Damage{File: path, Cause: err}
 	}
 	v, n := &version{space: s, segments: map[uint64]segment{}}, numbers(b[:end])
 	for range n.next() {
 		number := n.next()
-		v.segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next())}
+		v.segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next()), mirrored: n.flag()}
 	}
 	var pages cursor
 	for pages.seek(block(n), nil); pages.valid; pages.next() {
@@ -113,26 +135,33 @@ func (s *space) readManifest() (*version, error) {
 	return v, nil
 }
 
-// load makes the version that is on disk the current one.
-func (s *space) load() error {
-	v, err := s.readManifest()
-	if err != nil {
-		return err
+// load makes the version that is on disk the current one, and reports whether both manifests hold it.
+func (s *space) load() (twice bool) {
+	paths := s.manifestPaths()
+	first, firstErr := s.readManifest(paths[0])
+	second, secondErr := s.readManifest(paths[1])
+	for _, err := range []error{firstErr, secondErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.store.log.Error("a manifest of the store is damaged", "group", s.id, "error", err)
+		}
+	}
+	v := cmp.Or(first, second)
+	if v == nil {
+		s.damage.index = &engine.Damage{File: paths[0], Cause: errors.New("neither it nor its mirror can be read")}
+		s.current.Load().unreadable = s.damage.index
+		return false
 	}
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s.lastSegment.Store(number)
-		seg := v.segments[number]
-		if seg.file, err = s.openSegment(number); errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("%w: %w", engine.ErrDamaged, err)
-		}
-		if err != nil {
-			return errors.Join(err, v.closeFiles())
+		seg, err := v.segments[number], error(nil)
+		if seg.file, err = s.openSegment(number); err != nil {
+			seg.file = unopened{s.store.fs, s.segmentPath(number)}
 		}
 		v.segments[number] = seg
 	}
 	s.unchecked.Store(s.lastSegment.Load())
 	s.current.Store(v)
-	return nil
+	return first != nil && second != nil && bytes.Equal(first.encode(), second.encode())
 }
 
 func (v *version) closeFiles() (err error) {

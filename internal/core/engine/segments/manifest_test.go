@@ -24,11 +24,11 @@ func TestDamageToAnyByteOfAManifestIsNoticed(t *testing.T) {
 	s.must(err)
 	for i := len(manifest) - 1; i >= 0; i-- {
 		manifest[i] ^= 1
-		if _, err := s.space.readManifest(); !errors.Is(err, engine.ErrDamaged) {
+		if _, err := s.space.readManifest(s.space.manifestPath()); !errors.Is(err, engine.ErrDamaged) {
 			t.Fatalf("with byte %d of %d damaged, reading the manifest gave the error %v", i, len(manifest), err)
 		}
 		manifest[i] ^= 1
 	}
-	_, err = s.space.readManifest()
+	_, err = s.space.readManifest(s.space.manifestPath())
 	s.must(err)
 }

@@ -19,17 +19,14 @@ func (p payload) location() location {
 	return n.location()
 }
 
-// location is where a value or a block lies. Its checksum follows it. Segments are numbered from one.
+// location is where a value or a block lies, and what its checksum is. Segments are numbered from one.
 type location struct {
-	segment      uint64
-	offset, size uint32
+	segment           uint64
+	offset, size, crc uint32
 }
 
-// stored returns how many bytes it takes in its segment.
-func (at location) stored() int { return int(at.size) + checksumBytes }
-
 func (at location) appendTo(b []byte) []byte {
-	return appendNumbers(b, at.segment, uint64(at.offset), uint64(at.size))
+	return binary.LittleEndian.AppendUint32(appendNumbers(b, at.segment, uint64(at.offset), uint64(at.size)), at.crc)
 }
 
 // numbers is a list of varints whose checksum has been checked.
@@ -42,7 +39,18 @@ func (n *numbers) next() uint64 {
 }
 
 func (n *numbers) location() location {
-	return location{n.next(), uint32(n.next()), uint32(n.next())}
+	at := location{segment: n.next(), offset: uint32(n.next()), size: uint32(n.next())}
+	at.crc, *n = binary.LittleEndian.Uint32(*n), (*n)[4:]
+	return at
+}
+
+func (n *numbers) flag() bool { return n.next() == 1 }
+
+func numberOf(flag bool) uint64 {
+	if flag {
+		return 1
+	}
+	return 0
 }
 
 func appendNumbers(b []byte, list ...uint64) []byte {

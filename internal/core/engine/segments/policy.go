@@ -74,7 +74,8 @@ func (v *version) victims(c conditions) map[uint64]bool {
 		s := v.segments[number]
 		return float64(s.size-s.live+fileBytes) / float64(s.live)
 	}
-	numbers := slices.Sorted(maps.Keys(v.segments))
+	stuck := v.space.damage.suspects(v, true)
+	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(v.segments)), func(number uint64) bool { return stuck[number] })
 	slices.SortStableFunc(numbers, func(a, b uint64) int { return cmp.Compare(gain(b), gain(a)) })
 
 	victims, garbage := map[uint64]bool{}, v.size-v.live
@@ -99,9 +100,10 @@ func (st *Store) Stats() engine.Stats {
 	garbage, tolerated := int64(0), 16*st.tuning.spareBytes+1
 	for _, s := range st.allSpaces() {
 		v := s.current.Load()
-		stats.LiveBytes[s.id] = uint64(v.live)
+		stats.LiveBytes[s.id] = uint64(v.live + v.mirroredLive)
 		garbage, tolerated = garbage+v.size-v.live, tolerated+v.toleratedGarbage(c)
-		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.lingering.Load() || s.unchecked.Load() > 0
+		stats.CompactionDue = stats.CompactionDue || v.need(c) >= 1 || s.lingering.Load() || s.unchecked.Load() > 0 ||
+			len(s.damage.suspects(v, false)) > 0
 	}
 	stats.Debt = int(min(max(4*garbage-5*tolerated, 0)*engine.StrainedDebt/(3*tolerated), 2*engine.StrainedDebt))
 	return stats

@@ -28,7 +28,14 @@ type checkpoint struct {
 func (s *space) Save(changes engine.Changes) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	return s.save(changes)
+}
+
+func (s *space) save(changes engine.Changes) error {
 	from, large := s.current.Load(), s.store.tuning.largeBytes
+	if from.unreadable != nil {
+		return from.unreadable
+	}
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
 
 	var page, count int
@@ -42,7 +49,7 @@ func (s *space) Save(changes engine.Changes) error {
 				c.endSegment(c.values)
 			}
 		}
-		c.changes.add(key, c.store(value))
+		c.changes.add(key, c.store(key, value))
 		if count++; count%restEvery == 0 {
 			c.rest()
 		}
@@ -82,7 +89,7 @@ func (c *checkpoint) revise(index int) {
 		base, delta = c.drop(base, delta), nil
 	}
 	if delta = c.amend(base, delta, changes); rewrites {
-		c.rewrite(p, base, delta, func(p payload) payload { return p })
+		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
 	} else {
 		c.releaseBlock(p.delta)
 		p.delta, p.spent = c.writeBlock(c.deltas, delta, p.base.resident() != nil || p.delta.resident() != nil), p.spent+uint32(len(delta))

@@ -1,35 +1,26 @@
 package segments
 
-import (
-	"errors"
-	"hash/crc32"
-	"io"
-)
+import "hash/crc32"
 
 // After a start, every segment is read once and checked against a checksum of the whole file. A machine that has
 // been down is the likeliest to have hurt its files, and damage that waited for a reader might wait until the other
-// replicas are gone too. One that fails is swept. If only dead bytes were hurt, that heals it, and otherwise the
-// sweep meets the damage and the replica is erased.
+// replicas are gone too. One that fails is swept (damage.go).
 
 // scrubBytes is read in one call of Compact, and so in about a second.
 const scrubBytes = 32 << 20
 
-// scrub checks some segments, and reports whether it has begun a sweep.
-func (st *Store) scrub() (sweeping bool) {
+// scrub checks some segments, and reports whether any has failed.
+func (st *Store) scrub() (failed bool) {
 	budget := int64(scrubBytes)
 	for _, s := range st.allSpaces() {
-		if victims := s.scrub(&budget); len(victims) > 0 {
-			s.changing.Lock()
-			s.sweep, sweeping = &sweep{victims: victims}, true
-			s.changing.Unlock()
-		}
+		failed = s.scrub(&budget) || failed
 	}
-	return sweeping
+	return failed
 }
 
-// scrub checks the space's next segments until the budget is spent, and returns those that fail.
-func (s *space) scrub(budget *int64) map[uint64]bool {
-	v, rest, failed := s.pin(), s.store.newJob(), map[uint64]bool{}
+// scrub checks the space's next segments until the budget is spent.
+func (s *space) scrub(budget *int64) (failed bool) {
+	v, rest := s.pin(), s.store.newJob()
 	defer v.Close()
 	for *budget > 0 && s.unchecked.Load() > 0 {
 		number := v.newestUpTo(s.unchecked.Load())
@@ -38,11 +29,9 @@ func (s *space) scrub(budget *int64) map[uint64]bool {
 		}
 		seg := v.segments[number]
 		*budget -= seg.size
-		if sum, err := seg.sumFile(rest); err != nil && !errors.Is(err, io.EOF) {
-			s.store.log.Error("a file of the store cannot be read", "file", s.segmentPath(number), "error", err)
-		} else if err != nil || sum != seg.sum {
-			s.store.log.Error("a file of the store is damaged; moving what is live out of it", "file", s.segmentPath(number))
-			failed[number] = true
+		if !seg.matches(seg.file, rest) || seg.mirrored && !seg.matches(s.mirrorOf(number), rest) {
+			s.damage.suspect(number)
+			failed = true
 		}
 	}
 	return failed
@@ -58,16 +47,18 @@ func (v *version) newestUpTo(most uint64) (newest uint64) {
 	return newest
 }
 
-func (s segment) sumFile(rest func()) (sum uint32, err error) {
+// matches reports whether a file can be read, and holds what was written to the segment.
+func (s segment) matches(f file, rest func()) bool {
 	buffer := strides.Get().(*[strideBytes]byte)
 	defer strides.Put(buffer)
+	var sum uint32
 	for offset := int64(0); offset < s.size; offset += strideBytes {
 		stride := buffer[:min(strideBytes, s.size-offset)]
-		if n, err := s.file.ReadAt(stride, offset); n < len(stride) {
-			return 0, err
+		if n, _ := f.ReadAt(stride, offset); n < len(stride) {
+			return false
 		}
 		sum = crc32.Update(sum, castagnoli, stride)
 		rest()
 	}
-	return sum, nil
+	return sum == s.sum
 }

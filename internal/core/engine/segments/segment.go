@@ -1,10 +1,8 @@
 package segments
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
@@ -13,63 +11,82 @@ import (
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
-const checksumBytes = 4
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// segment is a file of values and blocks, each followed by its checksum, as one version sees it. It has
-// no keys and no framing of its own: only the index says what is where.
+// segment is a file of values and blocks, as one version sees it. It has no keys, no checksums and no framing
+// of its own: only the index says what is where.
 type segment struct {
-	file       vfs.File
+	file       file
 	size, live int64
 	// made is in seconds since 1970.
 	made int64
 	// sum is of the whole file, for scrub.go.
 	sum uint32
+	// mirrored says that a second file has the same bytes.
+	mirrored bool
 }
 
-// checksum also covers where the bytes belong, so that it fails if a disk returns some other place's.
-func checksum(space engine.SpaceID, at location, data []byte) uint32 {
-	place := (at.segment<<16|uint64(space))*0x9e3779b97f4a7c15 + uint64(at.offset)<<32
-	return crc32.Update(uint32(place>>32), castagnoli, data)
+// file is a segment that can be read.
+type file interface {
+	io.ReaderAt
+	io.Closer
 }
 
-// read returns what lies at a location, in the buffer if that is large enough.
-func (v *version) read(at location, buffer []byte) ([]byte, error) {
-	if cap(buffer) < at.stored() {
-		buffer = make([]byte, at.stored())
-	}
-	buffer = buffer[:at.stored()]
-	if err := v.readAt(at, buffer); err != nil {
-		return nil, err
-	}
-	return v.verify(at, buffer)
+// unopened is a file that is opened for each read: a mirror, or a segment that could not be opened at the start.
+type unopened struct {
+	fs   vfs.FS
+	path string
 }
 
-// readAt fills the buffer from a location on.
-func (v *version) readAt(at location, buffer []byte) error {
-	file := v.segments[at.segment].file
-	if file == nil {
-		return v.damaged(at.segment, errors.New("the index points into it, but the manifest does not list it"))
+func (u unopened) ReadAt(buffer []byte, offset int64) (int, error) {
+	f, err := u.fs.Open(u.path)
+	if err != nil {
+		return 0, err
 	}
-	n, err := file.ReadAt(buffer, int64(at.offset))
-	switch {
-	case n == len(buffer):
-		return nil
-	case errors.Is(err, io.EOF):
-		return v.damaged(at.segment, fmt.Errorf("it ends before byte %d", int(at.offset)+len(buffer)))
-	}
-	return err
+	defer f.Close()
+	return f.ReadAt(buffer, offset)
 }
 
-// verify takes the bytes from a location on, and returns what lies there.
-func (v *version) verify(at location, stored []byte) ([]byte, error) {
-	data := stored[:at.size]
-	if checksum(v.space.id, at, data) != binary.LittleEndian.Uint32(stored[at.size:]) {
-		return nil, v.damaged(at.segment, fmt.Errorf("the %d bytes at %d fail their checksum", at.size, at.offset))
-	}
-	return data, nil
+func (unopened) Close() error { return nil }
+
+func (s *space) mirrorOf(segment uint64) file {
+	return unopened{s.store.fs, s.segmentPath(segment) + mirrorSuffix}
 }
+
+// errUnlisted is a bug, and no damage: both the index and the manifest have passed their checksums.
+var errUnlisted = errors.New("the index points into a segment that the manifest does not list")
+
+// read returns a key's value, or a block if the key is nil, in the buffer if that is large enough.
+func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
+	seg := v.segments[at.segment]
+	if seg.file == nil {
+		return nil, fmt.Errorf("%w: %s", errUnlisted, v.space.segmentPath(at.segment))
+	}
+	if cap(buffer) < int(at.size) {
+		buffer = make([]byte, at.size)
+	}
+	buffer = buffer[:at.size]
+	err := readChecked(seg.file, at, buffer)
+	if err == nil {
+		return buffer, nil
+	}
+	v.space.damage.suspect(at.segment)
+	if seg.mirrored && readChecked(v.space.mirrorOf(at.segment), at, buffer) == nil {
+		return buffer, nil
+	}
+	return nil, v.damaged(key, at, err)
+}
+
+func readChecked(from file, at location, buffer []byte) error {
+	if n, err := from.ReadAt(buffer, int64(at.offset)); n < len(buffer) {
+		return fmt.Errorf("reading the %d bytes at %d: %w", at.size, at.offset, err)
+	}
+	if !at.holds(buffer) {
+		return fmt.Errorf("the %d bytes at %d fail their checksum", at.size, at.offset)
+	}
+	return nil
+}
+
+func (at location) checksum() engine.Checksum { return engine.Checksum{Size: at.size, CRC: at.crc} }
+func (at location) holds(data []byte) bool    { return engine.ChecksumOf(data) == at.checksum() }
 
 // How much is read ahead in a segment: little at first, and twice as much each time that it proves of use.
 const (
@@ -87,27 +104,36 @@ type window struct {
 	data    []byte
 }
 
-// read returns a value that lasts until the next read.
-func (ws *windows) read(v *version, at location) ([]byte, error) {
-	w := &ws[at.segment%uint64(len(ws))]
-	into, same := int(at.offset)-w.offset, w.segment == at.segment
-	if same && into >= 0 && into+at.stored() <= len(w.data) {
-		return v.verify(at, w.data[into:])
+// read returns a key's value, which lasts until the next read. After any failure it reads the value
+// by itself, since a bad sector beside it must not cost it.
+func (ws *windows) read(v *version, key []byte, at location) ([]byte, error) {
+	if value := ws[at.segment%uint64(len(ws))].reach(v, at); value != nil && at.holds(value) {
+		return value, nil
 	}
-	if at.stored() > mostWindowBytes {
-		return v.read(at, nil)
+	return v.read(key, at, nil)
+}
+
+// reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
+func (w *window) reach(v *version, at location) []byte {
+	into, same, length := int(at.offset)-w.offset, w.segment == at.segment, int(at.size)
+	if same && into >= 0 && into+length <= len(w.data) {
+		return w.data[into : into+length]
+	}
+	seg := v.segments[at.segment]
+	if length > mostWindowBytes || seg.file == nil {
+		return nil
 	}
 	size := firstWindowBytes
 	if same && into >= 0 && into < 2*len(w.data) {
 		size = min(2*len(w.data), mostWindowBytes)
 	}
-	size = max(at.stored(), min(size, int(v.segments[at.segment].size)-int(at.offset)))
+	size = max(length, min(size, int(seg.size)-int(at.offset)))
 	*w = window{offset: int(at.offset), data: slices.Grow(w.data[:0], size)[:size]}
-	if err := v.readAt(at, w.data); err != nil {
-		return nil, err
+	if n, _ := seg.file.ReadAt(w.data, int64(at.offset)); n < size {
+		return nil
 	}
 	w.segment = at.segment
-	return v.verify(at, w.data)
+	return w.data[:length]
 }
 
 // reset readies the windows for another space.
@@ -115,15 +141,4 @@ func (ws *windows) reset() {
 	for i := range ws {
 		ws[i].segment = 0
 	}
-}
-
-// damaged reports a segment as damaged, and returns an error that says so. A reader of an older version may
-// find damage that a snapshot has since healed, and the replica must not be erased again for that.
-func (v *version) damaged(segment uint64, what error) error {
-	s, path := v.space, v.space.segmentPath(segment)
-	err := fmt.Errorf("%w: %s: %w", engine.ErrDamaged, path, what)
-	if current := s.current.Load(); current == v || current.segments[segment].file != nil {
-		s.store.noteDamage(engine.Damage{File: path, Keys: s.id.Span(), Err: err})
-	}
-	return err
 }

@@ -133,21 +133,25 @@ func (s *subject) audit() {
 		var blocks [2]block
 		for i, h := range []*handle{p.base, p.delta} {
 			if h != nil {
-				live[h.at.segment] += int64(h.at.stored())
+				live[h.at.segment] += int64(h.at.size)
 				blocks[i], _ = v.fetch(h)
 			}
 		}
 		var keys overlay
 		for keys.seek(blocks[0], blocks[1], nil); keys.skipDeleted(); keys.next() {
 			if p := keys.at.payload; p.located() {
-				live[p.location().segment] += int64(p.location().stored())
+				live[p.location().segment] += int64(p.location().size)
 			}
 		}
 	}
 	if !maps.EqualFunc(live, v.segments, func(counted int64, s segment) bool { return counted == s.live }) {
 		s.Fatalf("the live bytes are %v, but the manifest says %v", live, v.segments)
 	}
-	if names, _ := s.store.fs.List(s.store.dir); len(names) != len(live)+min(len(live), 1) {
+	files := 2 * min(len(live), 1)
+	for number, seg := range v.segments {
+		files += len(s.space.segmentPaths(number, seg.mirrored))
+	}
+	if names, _ := s.store.fs.List(s.store.dir); len(names) != files {
 		s.Fatalf("%d segments are live, but the files are %v", len(live), names)
 	}
 }
@@ -232,8 +236,9 @@ func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
 	data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
 	s.must(err)
 	data[50] ^= 1
-	if _, err := s.store.Compact(); !errors.Is(err, engine.ErrDamaged) || len(s.store.TakeDamage()) != 1 {
-		t.Fatalf("the compaction ended with %v", err)
+	s.compact()
+	if _, err := s.space.Get([]byte("kesra"), nil); !errors.Is(err, engine.ErrDamaged) || len(s.space.Damage()) != 1 {
+		t.Fatalf("after the compaction, a read ended with %v", err)
 	}
 }
 
@@ -274,14 +279,58 @@ func TestAnIndexLargerThanMemoryStaysWithinItsShare(t *testing.T) {
 	}
 }
 
-func TestAMissingSegmentCostsOnlyItsOwnSpace(t *testing.T) {
+func TestAnyOneFileOfTheIndexMayBeMissing(t *testing.T) {
+	for _, missing := range []string{"27493-1.seg", "27493-1.seg.mirror", "MANIFEST-27493", "MANIFEST-27493.mirror"} {
+		disk := vfs.NewMem()
+		s := newSubject(t, 1, disk)
+		s.churn(10, 100)
+		s.must(disk.Remove(disk.PathJoin(s.store.dir, missing)))
+		s = s.reopened(disk)
+		s.compact()
+		s.audit() // which also finds the index in two files again
+	}
+}
+
+func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing.T) {
 	disk := vfs.NewMem()
 	s := newSubject(t, 1, disk)
 	s.churn(100, 100)
-	other := s.store.space(7)
-	s.must(other.Save(enginetest.Edit{Pairs: map[string][]byte{"\x00\x07a": {1}}}.Changes()))
-	s.must(disk.Remove(other.segmentPath(1)))
-	s.reopened(disk).audit()
+	key := []byte("\x00\x07a")
+	s.must(s.store.space(7).Save(enginetest.Edit{Pairs: map[string][]byte{string(key): {1}}}.Changes()))
+	failing := s.reopened(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, "MANIFEST-7") {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	failing.holds(failing.space, s.model)
+	if _, err := failing.store.space(7).Get(key, nil); !errors.Is(err, engine.ErrDamaged) {
+		t.Fatalf("a space of which nothing is known was read with the error %v", err)
+	}
+	if value, err := s.reopened(disk).store.space(7).Get(key, nil); len(value) != 1 {
+		t.Fatalf("once the disk had recovered, it held %v (%v)", value, err)
+	}
+}
+
+// A bug would be the same on every replica, and to have each mended from the others could only do harm.
+func TestAWrongCountOfLiveBytesIsNoDamage(t *testing.T) {
+	for _, wrongBy := range []int64{-50, 50} {
+		s := newSubject(t, 1, vfs.NewMem())
+		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
+		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+		segments := s.space.current.Load().segments
+		first := segments[1]
+		first.live += wrongBy
+		segments[1] = first
+		for more := true; more; {
+			var err error
+			if more, err = s.store.Compact(); errors.Is(err, engine.ErrDamaged) || len(s.space.Damage()) > 0 {
+				t.Fatalf("with a count that is wrong by %d, a compaction reported damage: %v", wrongBy, err)
+			}
+			more = more && err == nil
+		}
+		s.holds(s.space, s.model)
+	}
 }
 
 func (s *subject) diskHolds(disk *vfs.MemFS, text string) bool {
@@ -315,7 +364,7 @@ func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
 	for offset, live := range map[int]bool{50: true, 150: false} {
 		disk := vfs.NewMem()
 		s := newSubject(t, 1, disk)
-		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100)}})
+		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100), "kesrc": s.value(9000)}})
 		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
 		data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
 		s.must(err)
@@ -325,7 +374,7 @@ func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
 			more, err = s.store.Compact()
 		}
 		_, missing := disk.Stat(s.space.segmentPath(1))
-		if reported := len(s.store.TakeDamage()) > 0; reported != live || (missing == nil) != live {
+		if reported := len(s.space.Damage()) > 0; reported != live || (missing == nil) != live {
 			t.Fatalf("with live bytes damaged (%v), it was reported: %v; the file: %v", live, reported, missing)
 		}
 		if !live {

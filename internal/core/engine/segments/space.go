@@ -2,6 +2,7 @@ package segments
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -20,13 +21,16 @@ type space struct {
 	lastSegment atomic.Uint64
 	// unchecked is the highest segment that was there at the start and has not been scrubbed since, or zero.
 	unchecked atomic.Uint64
+	damage    damageList
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex
 	sweep    *sweep
 	// older are the versions that may still have readers, and deleted are their files that the current one lacks.
 	older   []*version
-	deleted map[uint64]vfs.File
+	deleted map[uint64]file
+	// strays are the segments that were found beside manifests that could not be read. They are kept until Replace.
+	strays []uint64
 	// lingering says that deleted is not empty, to those who lack the lock.
 	lingering atomic.Bool
 }
@@ -59,7 +63,7 @@ func (s *space) Iterate(within engine.Range) (engine.Iterator, error) {
 
 // NewBuilder makes one that never rests, since a snapshot's sender sets its pace.
 func (s *space) NewBuilder() engine.Builder {
-	return builder{newDraft(emptyVersion(s), false, func() {})}
+	return builder{newDraft(emptyVersion(s), false, func() {}), map[uint64]bool{}}
 }
 
 func (s *space) Replace(with engine.Builder) error {
@@ -75,7 +79,21 @@ func (s *space) Replace(with engine.Builder) error {
 		d.replaced = append(d.replaced, p.base, p.delta)
 	}
 	s.sweep = nil
-	return s.commit(d)
+	err := s.commit(d)
+	if s.current.Load() != d.next {
+		return err
+	}
+	s.damage.reset()
+	if with != nil {
+		for number := range with.(builder).damaged {
+			s.damage.suspect(number)
+		}
+	}
+	for _, number := range s.strays {
+		err = errors.Join(err, s.removeSegment(number, true))
+	}
+	s.strays = nil
+	return err
 }
 
 // conclude finishes a draft and commits it, or else removes what it wrote.
@@ -108,7 +126,7 @@ func (s *space) commit(d *draft) error {
 	for _, number := range slices.Sorted(maps.Keys(old.segments)) {
 		if _, kept := d.next.segments[number]; !kept {
 			s.deleted[number] = old.segments[number].file
-			err = errors.Join(err, s.store.fs.Remove(s.segmentPath(number)))
+			err = errors.Join(err, s.removeSegment(number, old.segments[number].mirrored))
 		}
 	}
 	s.closeDeleted()
@@ -119,7 +137,7 @@ func (s *space) commit(d *draft) error {
 func (s *space) closeDeleted() {
 	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
 	for number, file := range s.deleted {
-		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.segments[number].file != nil }) {
+		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.has(number) }) {
 			_ = file.Close() // it was only read
 			delete(s.deleted, number)
 		}
@@ -127,6 +145,20 @@ func (s *space) closeDeleted() {
 	s.lingering.Store(len(s.deleted) > 0)
 }
 
-func (s *space) openSegment(number uint64) (vfs.File, error) {
+func (s *space) openSegment(number uint64) (file, error) {
 	return s.store.fs.Open(s.segmentPath(number), vfs.RandomReadsOption)
+}
+
+func (s *space) removeSegment(number uint64, mirrored bool) error {
+	return s.store.remove(s.segmentPaths(number, mirrored))
+}
+
+// remove takes a file that is missing for one that it has removed.
+func (st *Store) remove(paths []string) (err error) {
+	for _, path := range paths {
+		if failure := st.fs.Remove(path); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,6 @@ type Store struct {
 
 	mu     sync.Mutex
 	spaces map[engine.SpaceID]*space
-	damage []engine.Damage
 }
 
 // tuning has the sizes that are smaller on a simulated node, so that its few keys split pages and are compacted too.
@@ -63,62 +63,81 @@ func Open(c engine.Config) (engine.Engine, error) {
 	if st.wall == nil {
 		st.wall = func() time.Time { return time.Time{} }
 	}
-	// The last process may have died just after it renamed a manifest. If that were not made durable before the
-	// segments that only the old one names are removed, a power loss could bring the old one back without them.
-	if err := durable.SyncFolder(c.FS, c.Dir); err != nil {
-		return nil, err
-	}
 	names, err := c.FS.List(c.Dir)
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(names)
-	if err = st.load(names); err == nil {
-		err = st.removeUnnamed(names)
+	uneven := st.load(names)
+	// The last process may have died just after it renamed a manifest. If that were not made durable before the
+	// segments that only the old one names are removed, a power loss could bring the old one back without them.
+	if err := durable.SyncFolder(c.FS, c.Dir); err != nil {
+		return nil, errors.Join(err, st.Close())
 	}
-	if err != nil {
+	for _, s := range uneven {
+		if err = s.stageManifest(s.current.Load()); err == nil {
+			err = s.switchManifest(s.current.Load())
+		}
+		if err != nil {
+			return nil, errors.Join(err, st.Close())
+		}
+	}
+	if err := st.removeUnnamed(names); err != nil {
 		return nil, errors.Join(err, st.Close())
 	}
 	return st, nil
 }
 
-// load opens every space that has a manifest. One that is damaged is left empty, which to Raft is a wiped disk.
-func (st *Store) load(names []string) error {
+// load opens every space that has a manifest, and returns those whose two manifests must be made the same again.
+func (st *Store) load(names []string) (uneven []*space) {
 	for _, name := range names {
 		var id engine.SpaceID
-		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) {
+		name = strings.TrimSuffix(name, mirrorSuffix)
+		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) || st.spaces[id] != nil {
 			continue
 		}
-		s := st.space(id)
-		err := s.load()
-		if errors.Is(err, engine.ErrDamaged) {
-			st.log.Error("a replica's part of the store is damaged; the log or other nodes will supply it again", "group", id, "error", err)
-			err = s.Replace(nil)
-		}
-		if err != nil {
-			return err
+		if s := st.space(id); !s.load() && s.current.Load().unreadable == nil {
+			uneven = append(uneven, s)
 		}
 	}
-	return nil
+	return uneven
 }
 
-// removeUnnamed removes what a crash left of drafts, and of segments that were about to be deleted.
+// removeUnnamed removes what a crash left of drafts, and of segments that were about to be deleted. It spares every
+// segment of a space whose manifests cannot be read, since the next start may be able to read them.
 func (st *Store) removeUnnamed(names []string) error {
-	named := map[string]bool{}
+	var named []string
 	for _, s := range st.allSpaces() {
-		named[s.manifestPath()] = true
-		for number := range s.current.Load().segments {
-			named[s.segmentPath(number)] = true
+		v := s.current.Load()
+		if v.unreadable != nil {
+			s.keepStrays(names)
+		}
+		named = append(named, s.manifestPaths()...)
+		for _, number := range slices.AppendSeq(slices.Clone(s.strays), maps.Keys(v.segments)) {
+			named = append(named, s.segmentPaths(number, true)...)
 		}
 	}
+	slices.Sort(named)
 	for _, name := range names {
-		if path := st.fs.PathJoin(st.dir, name); !named[path] {
+		path := st.fs.PathJoin(st.dir, name)
+		if _, found := slices.BinarySearch(named, path); !found {
 			if err := st.fs.RemoveAll(path); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (s *space) keepStrays(names []string) {
+	for _, name := range names {
+		var id engine.SpaceID
+		var number uint64
+		if _, err := fmt.Sscanf(name, segmentName, &id, &number); err == nil && id == s.id {
+			s.strays = append(s.strays, number)
+			s.lastSegment.Store(max(s.lastSegment.Load(), number))
+		}
+	}
 }
 
 // Space implements engine.Engine, as do the methods below.
@@ -128,7 +147,8 @@ func (st *Store) space(id engine.SpaceID) *space {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.spaces[id] == nil {
-		s := &space{store: st, id: id, deleted: map[uint64]vfs.File{}}
+		s := &space{store: st, id: id, deleted: map[uint64]file{}}
+		s.damage.reset()
 		s.current.Store(emptyVersion(s))
 		st.spaces[id] = s
 	}
@@ -152,21 +172,6 @@ func (st *Store) Spaces() (ids []engine.SpaceID, _ error) {
 		}
 	}
 	return ids, nil
-}
-
-func (st *Store) noteDamage(d engine.Damage) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if !slices.ContainsFunc(st.damage, func(known engine.Damage) bool { return known.File == d.File }) {
-		st.damage = append(st.damage, d)
-	}
-}
-
-func (st *Store) TakeDamage() (damage []engine.Damage) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	damage, st.damage = st.damage, nil
-	return damage
 }
 
 func (st *Store) Close() (err error) {

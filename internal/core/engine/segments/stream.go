@@ -1,12 +1,13 @@
 package segments
 
 import (
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core/engine"
 )
 
 const (
@@ -18,37 +19,39 @@ const (
 	writeBackBytes = 512 << 10
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 var strides = sync.Pool{New: func() any { return new([strideBytes]byte) }}
 
 // stream writes things of a like lifetime, into one segment after another.
 type stream struct {
-	space   *space
-	file    vfs.File // nil between segments
-	segment uint64
-	size    int    // with what is in the buffer
-	sum     uint32 // without it
-	buffer  []byte
+	space    *space
+	mirrored bool
+	files    []vfs.File // the segment and any mirror; none between segments
+	segment  uint64
+	size     int    // with what is in the buffer
+	sum      uint32 // without it
+	buffer   []byte
 }
 
-func (s *stream) begin() (err error) {
+func (s *stream) begin() error {
 	s.segment, s.size, s.sum = s.space.lastSegment.Add(1), 0, 0
-	if s.file, err = s.space.store.fs.Create(s.space.segmentPath(s.segment), vfs.WriteCategoryUnspecified); err != nil {
-		s.file = nil
-		return err
-	}
 	s.buffer = strides.Get().(*[strideBytes]byte)[:0]
+	for _, path := range s.space.segmentPaths(s.segment, s.mirrored) {
+		file, err := s.space.store.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return errors.Join(err, s.close())
+		}
+		s.files = append(s.files, file)
+	}
 	return nil
 }
 
-// append adds data and its checksum to a segment that has been begun.
+// append adds data to a segment that has been begun.
 func (s *stream) append(data []byte) (location, error) {
-	at := location{s.segment, uint32(s.size), uint32(len(data))}
-	var sum [checksumBytes]byte
-	binary.LittleEndian.PutUint32(sum[:], checksum(s.space.id, at, data))
-	if err := s.write(data); err != nil {
-		return at, err
-	}
-	return at, s.write(sum[:])
+	sum := engine.ChecksumOf(data)
+	at := location{s.segment, uint32(s.size), sum.Size, sum.CRC}
+	return at, s.write(data)
 }
 
 func (s *stream) write(data []byte) error {
@@ -65,27 +68,37 @@ func (s *stream) write(data []byte) error {
 }
 
 func (s *stream) flush() error {
-	s.space.store.written.Add(uint64(len(s.buffer)))
-	s.sum = crc32.Update(s.sum, castagnoli, s.buffer)
-	_, err := s.file.Write(s.buffer)
-	if s.buffer = s.buffer[:0]; err == nil && s.size%writeBackBytes == 0 {
-		_, err = s.file.SyncTo(int64(s.size))
+	stride := s.buffer
+	s.buffer, s.sum = stride[:0], crc32.Update(s.sum, castagnoli, stride)
+	for _, file := range s.files {
+		s.space.store.written.Add(uint64(len(stride)))
+		_, err := file.Write(stride)
+		if err == nil && s.size%writeBackBytes == 0 {
+			_, err = file.SyncTo(int64(s.size))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // end makes the segment's contents durable, but not yet its name.
 func (s *stream) end() error {
 	err := s.flush()
-	if err == nil {
-		err = s.file.SyncData()
+	for _, file := range s.files {
+		if err == nil {
+			err = file.SyncData()
+		}
 	}
 	return errors.Join(err, s.close())
 }
 
-func (s *stream) close() error {
-	file := s.file
+func (s *stream) close() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
 	strides.Put((*[strideBytes]byte)(s.buffer[:strideBytes]))
-	s.file, s.buffer = nil, nil
-	return file.Close()
+	s.files, s.buffer = nil, nil
+	return err
 }

@@ -15,6 +15,10 @@ type version struct {
 	segments map[uint64]segment
 	// size and live are the sums over the segments.
 	size, live int64
+	// mirroredLive is the part of live that is on the disk twice.
+	mirroredLive int64
+	// unreadable is set if neither manifest could be read. Nothing is then known of what the space holds.
+	unreadable error
 	// readers keep the version's files open.
 	readers atomic.Int64
 }
@@ -34,7 +38,9 @@ func emptyVersion(s *space) *version {
 	return &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
 }
 
-func (v *version) empty() bool { return v.pages[0].base == nil }
+func (v *version) empty() bool { return v.pages[0].base == nil && v.unreadable == nil }
+
+func (v *version) has(segment uint64) bool { return v.segments[segment].file != nil }
 
 // complete readies a version for readers. It puts the pages' bounds side by side, since every read searches them.
 func (v *version) complete() {
@@ -49,6 +55,9 @@ func (v *version) complete() {
 	}
 	for _, s := range v.segments {
 		v.size, v.live = v.size+s.size, v.live+s.live
+		if s.mirrored {
+			v.mirroredLive += s.live
+		}
 	}
 }
 
@@ -82,7 +91,7 @@ func (v *version) fetch(h *handle) (block, error) {
 		h.touch()
 		return b, nil
 	}
-	b, err := v.read(h.at, nil)
+	b, err := v.read(nil, h.at, nil)
 	if err == nil {
 		v.space.store.cache.admit(h, b)
 	}
@@ -95,7 +104,7 @@ func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
 	if b = h.resident(); b != nil || h == nil {
 		return b, nil
 	}
-	*buffer, err = v.read(h.at, *buffer)
+	*buffer, err = v.read(nil, h.at, *buffer)
 	return *buffer, err
 }
 
@@ -109,14 +118,14 @@ func (v *version) Get(key, buffer []byte) ([]byte, error) {
 		}
 		switch payload, found := b.find(key); {
 		case payload.located():
-			return v.read(payload.location(), buffer)
+			return v.read(key, payload.location(), buffer)
 		case payload.inline():
 			return engine.Copy(buffer, payload[1:]), nil
 		case found:
 			return nil, nil
 		}
 	}
-	return nil, nil
+	return nil, v.unreadable
 }
 
 // Close implements engine.View. The files are closed later, off the loop, since closing a deleted one frees its blocks.

@@ -62,10 +62,12 @@ func Stage(fs vfs.FS, path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// Switch is the second half. After a failure the file may hold either contents.
-func Switch(fs vfs.FS, path string) error {
-	if err := fs.Rename(path+stagedSuffix, path); err != nil {
-		return err
+// Switch is the second half, for one or more files of a folder. After a failure each may hold either contents.
+func Switch(fs vfs.FS, paths ...string) error {
+	for _, path := range paths {
+		if err := fs.Rename(path+stagedSuffix, path); err != nil {
+			return err
+		}
 	}
-	return SyncFolder(fs, fs.PathDir(path))
+	return SyncFolder(fs, fs.PathDir(paths[0]))
 }

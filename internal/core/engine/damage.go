@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// ErrDamaged marks an error that says that bytes which were written to a file cannot be read back: they fail their
+// checksum, are missing, or the disk refuses the read. A failed write never has it, and neither does a broken
+// invariant of our own, since that is a bug which every replica may share.
+var ErrDamaged = errors.New("damaged data")
+
+// Checksum identifies a value by its contents. The index holds it apart from the value, so a replica still knows
+// exactly what it has lost, and can tell whether what another offers is that.
+type Checksum struct{ Size, CRC uint32 }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ChecksumOf returns a value's checksum.
+func ChecksumOf(value []byte) Checksum {
+	return Checksum{uint32(len(value)), crc32.Checksum(value, castagnoli)}
+}
+
+// Damage is a part of a space that cannot be read. It is the error of every read that needs that part.
+type Damage struct {
+	// Key has a value that is damaged. It is nil if the damage is to the index, which only Replace can mend.
+	Key      []byte
+	Checksum Checksum
+	File     string
+	Cause    error
+}
+
+func (d *Damage) Error() string   { return fmt.Sprintf("%v: %s: %v", ErrDamaged, d.File, d.Cause) }
+func (d *Damage) Unwrap() []error { return []error{ErrDamaged, d.Cause} }
+
+// DamagedValue returns the damage that an error tells of, if that is to one value, and otherwise nil.
+func DamagedValue(err error) *Damage {
+	if d, ok := errors.AsType[*Damage](err); ok && d.Key != nil {
+		return d
+	}
+	return nil
+}
