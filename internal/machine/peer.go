@@ -62,6 +62,8 @@ const (
 	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
 	TopicFarBody    Topic = 16 // the requests of large far writes, ahead of their orders
 	TopicFarRead    Topic = 20 // reads passed on over the link
+	TopicRepair     Topic = 30 // values that a replica cannot read, from either region
+	TopicGap        Topic = 31 // entries that a replica's log has lost to damage
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -85,7 +87,7 @@ func (t Topic) Lane() Lane {
 		return LaneCalls
 	case TopicFarRead:
 		return LaneReads
-	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas:
+	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas, TopicRepair, TopicGap:
 		return LaneBulk
 	default:
 		return LaneControl
@@ -97,6 +99,8 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
+	case TopicRepair:
+		return from != Witness && to != Witness
 	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicFarRead, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:

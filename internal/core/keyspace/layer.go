@@ -19,7 +19,8 @@ type layer struct {
 	index  index // of the keys
 	seed   uint64
 
-	closed atomic.Bool // it is no longer the open layer
+	closed    atomic.Bool // it is no longer the open layer
+	uncounted bool        // in the store's unsaved bytes
 
 	written, committed mark
 }

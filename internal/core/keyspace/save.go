@@ -39,6 +39,7 @@ func (s *Space) Save() error {
 		order := l.order
 		s.mu.Unlock()
 		if err := s.saved.Save(l.changes(order.all())); err != nil {
+			s.stopCounting()
 			return err
 		}
 		s.mu.Lock()
@@ -48,8 +49,25 @@ func (s *Space) Save() error {
 	return nil
 }
 
+// stopCounting takes the sealed layers out of the store's count of what is unsaved. They may have to wait long for
+// a repair, and other spaces must not be held up for that.
+func (s *Space) stopCounting() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.layers[:len(s.layers)-1] {
+		s.uncount(l)
+	}
+}
+
+func (s *Space) uncount(l *layer) {
+	if !l.uncounted {
+		l.uncounted = true
+		s.store.unsaved.Add(-int64(l.committed.size))
+	}
+}
+
 func (s *Space) dropOldest() {
-	s.store.unsaved.Add(-int64(s.layers[0].committed.size))
+	s.uncount(s.layers[0])
 	s.layers = slices.Delete(s.layers, 0, 1)
 }
 

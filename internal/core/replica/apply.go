@@ -72,7 +72,7 @@ func (g *Group) applySoon() {
 // nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
 // log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
 func (g *Group) nextJob() *applyJob {
-	if len(g.committed) == 0 || g.busy() || g.settleErr != nil {
+	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled {
 		return nil
 	}
 	if g.id != DirectoryGroup && g.host.checkpointsBehind() {
@@ -147,7 +147,7 @@ func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
 	g.lastJobTook = j.took
-	if g.settleErr = j.err; g.erasing || !g.survives(j.err, "applying") {
+	if g.erasing || !g.survives(j.err, "applying") {
 		return
 	}
 	before := g.roster()

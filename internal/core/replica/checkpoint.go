@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
 // What a copy applies stays in memory until a checkpoint, which saves it with the applied index. A node
@@ -23,8 +24,8 @@ func unsavedShare(memoryBytes int64) int { return int(min(memoryBytes/16, 64<<20
 
 // checkpoint is where a copy's last one was made.
 type checkpoint struct {
-	index uint64
-	at    ticks
+	applied *replicapb.Applied
+	at      ticks
 }
 
 // sortKeys keeps the copy's newest keys in order, off the loop.
@@ -37,23 +38,25 @@ func (g *Group) sortKeys() {
 
 // unsealed returns how many bytes a checkpoint of the copy would save.
 func (g *Group) unsealed() int {
-	if g.installing || g.erasing {
+	if g.installing || g.erasing || g.spoiled {
 		return 0 // its keys are being replaced
 	}
 	return g.keys.Unsealed()
 }
 
 // settle makes the copy's keys say all that its state machine knows, and then calls settled on the loop, before
-// anything more is applied. After a failure they never will, and settled is not called.
+// anything more is applied. If damage prevents that, settled is not called.
 func (g *Group) settle(settled func()) {
 	g.whenIdle(func() {
 		switch b := g.keys.Batch(); {
-		case g.erasing || g.settleErr != nil:
+		case g.erasing || g.spoiled:
+		case g.held != nil:
+			settled() // It has applied nothing since its last checkpoint.
 		case g.id == DirectoryGroup:
 			settled() // It keeps nothing back, and must never wait for a worker.
 		default:
 			g.occupy(g.host.m.Compute, func() error { return g.state.Settle(b) }, func(err error) {
-				if g.settleErr = err; !g.erasing && g.survives(err, "settling") {
+				if !g.erasing && g.survives(err, "settling") {
 					b.Commit()
 					settled()
 				}
@@ -64,18 +67,18 @@ func (g *Group) settle(settled func()) {
 
 // seal begins a checkpoint, which awaitSaved makes durable.
 func (g *Group) seal() {
-	if g.installing || g.applied.Index == g.sealed.index {
+	if g.installing || g.applied.Index == g.sealed.applied.Index {
 		return
 	}
 	g.settle(func() {
-		if g.applied.Index == g.sealed.index {
+		if g.applied.Index == g.sealed.applied.Index {
 			return // another was queued before this one
 		}
 		b := g.keys.Batch()
 		b.Set(g.id.appliedKey(), codec.Encode(g.applied))
 		b.Commit()
 		g.keys.Seal()
-		g.sealed = checkpoint{g.applied.Index, g.host.now}
+		g.sealed = checkpoint{g.applied, g.host.now}
 	})
 }
 
@@ -132,7 +135,10 @@ func (h *Host) awaitSaved(groups []*Group, done func()) {
 }
 
 func (h *Host) saveSealed(groups []*Group, done func()) {
-	errs := make([]error, len(groups))
+	errs, sealed := make([]error, len(groups)), make([]uint64, len(groups))
+	for i, g := range groups {
+		sealed[i] = g.sealed.applied.Index
+	}
 	h.offLoop(func() error {
 		for i, g := range groups {
 			errs[i] = g.keys.Save()
@@ -140,7 +146,9 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 		return nil
 	}, func(error) {
 		for i, g := range groups {
-			g.survives(errs[i], "saving a checkpoint")
+			if g.survives(errs[i], "saving a checkpoint") {
+				g.saved = min(max(g.saved, sealed[i]), g.sealed.applied.Index) // a snapshot may have come between
+			}
 		}
 		done()
 	})

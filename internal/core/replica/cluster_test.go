@@ -37,6 +37,8 @@ type cluster struct {
 	acknowledged []int      // by group: how much of that a leader has answered for
 	mayForget    bool       // then the history is whatever the last leader holds
 	lazy         bool       // lists write their values only when they are told to settle
+	rereads      bool       // lists read an earlier value for each that they add
+	tolerant     bool       // lists load although some of their values are damaged
 	vouchAfter   time.Duration
 	written      int
 	messages     map[machine.Topic]int
@@ -55,6 +57,8 @@ type node struct {
 	diskBytes uint64
 	// watermark is the machine's memory, which a power loss clears.
 	watermark [WatermarkBytes]byte
+	// unreadable, if set, says which of its files fail every read.
+	unreadable func(path string) bool
 }
 
 func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
@@ -92,7 +96,7 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		FS: n.fileSystem(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
+		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
@@ -328,6 +332,9 @@ func (l *list) read() (values []string, err error) {
 func (l *list) Load() error {
 	l.waiting = nil
 	values, err := l.read()
+	if l.cluster.tolerant {
+		values, err = l.skim()
+	}
 	l.length, l.fresh = len(values), nil
 	return err
 }
@@ -343,6 +350,11 @@ func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
 		if e.Branch != 0 {
 			value = fmt.Sprintf("branch %x", e.Branch)
 		}
+		if l.cluster.rereads && l.length > 0 {
+			if _, err := b.Get(l.key(len(value) * (l.length + len(l.fresh)) % (l.length + len(l.fresh) + 7))); err != nil {
+				return err
+			}
+		}
 		l.fresh, l.waiting = append(l.fresh, value), append(l.waiting, value)
 	}
 	if l.cluster.lazy {
@@ -351,10 +363,14 @@ func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
 	return l.Settle(b)
 }
 
+func (l *list) key(place int) []byte {
+	return binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(place))
+}
+
 func (l *list) Settle(b keyspace.Batch) error {
 	first := l.length + len(l.fresh) - len(l.waiting)
 	for i, value := range l.waiting {
-		b.Set(binary.BigEndian.AppendUint32(l.group.ID().Prefix(), uint32(first+i)), []byte(value))
+		b.Set(l.key(first+i), []byte(value))
 	}
 	l.waiting = nil
 	return nil

@@ -37,7 +37,7 @@ type doubt struct {
 func (g *Group) suspect() {
 	g.stopRaft()
 	g.comparison = comparison{nonce: g.host.m.Random() | 1, suspectSince: g.host.now, reports: map[string]*replicapb.Report{}}
-	g.seededIn = 0
+	g.seededIn, g.shown = 0, 0 // its floor will cover whatever it has shown
 	g.currentUntil.Store(0)
 	g.host.readyUntil.Store(0)
 	g.wake()

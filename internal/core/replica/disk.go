@@ -17,6 +17,10 @@ type storedCopy struct {
 	applied *replicapb.Applied
 	// shortened says that the store was too old for the log, whose entries therefore had to be dropped.
 	shortened bool
+	// intact says that the watermark has proved the disk current.
+	intact bool
+	// damage is why the applied index could not be read.
+	damage error
 }
 
 func (h *Host) emptyCopy(id GroupID) storedCopy {
@@ -31,12 +35,6 @@ func (h *Host) openDisk() (copies []storedCopy, err error) {
 	}
 	if h.reserve, err = releaseReserve(h.folder, c.MemoryBytes); err == nil {
 		copies, err = h.openCopies()
-	}
-	if isDamage(err) {
-		h.m.Log().Error("the store is damaged; setting it aside, to be rebuilt from other nodes", "error", err)
-		if err = h.folder.setAside(); err == nil {
-			copies, err = h.openCopies()
-		}
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
@@ -56,7 +54,7 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 	if h.store, err = openStore(h.m, f, h.config); err != nil {
 		return nil, err
 	}
-	states, err := appliedStates(h.store.Engine())
+	states, damage, err := appliedStates(h.store.Engine())
 	if err != nil {
 		return nil, errors.Join(err, h.store.Engine().Close())
 	}
@@ -64,11 +62,11 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log()); err != nil {
 		return nil, errors.Join(err, h.store.Engine().Close())
 	}
-	return h.pair(logs, states), nil
+	return h.pair(logs, states, damage), nil
 }
 
 // pair makes a copy of every group that has a log or a state. A crash may have left it only one.
-func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied) (copies []storedCopy) {
+func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (copies []storedCopy) {
 	for id := range states {
 		if logs[id] == nil {
 			logs[id] = newRaftLog(id, h.logs)
@@ -76,6 +74,10 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
+		if c.damage = damage[id]; c.damage != nil {
+			// The store had reached the log's base at least. Taking it for empty would drop the log.
+			c.applied = &replicapb.Applied{Index: c.log.head.BaseIndex, Term: c.log.head.BaseTerm}
+		}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
 		if c.shortened = c.log.last().index < last; c.shortened {

@@ -107,33 +107,6 @@ func TestADamagedManifestIsReportedOnce(t *testing.T) {
 	}
 }
 
-func TestDamageFoundByAReaderIsHealedWithoutARestart(t *testing.T) {
-	c := running(t, 3, 1)
-	a := c.node("a")
-	damaged := a.lists[0]
-	keys, b := damaged.group.keys, damaged.group.keys.Batch()
-	for i := range byte(3) {
-		b.Set(GroupID(0).key('t'+i), make([]byte, 8<<10))
-	}
-	b.Commit()
-	damaged.group.seal()
-	c.Run(time.Millisecond)
-	if err := keys.Save(); err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range a.files(t, storeFolder, ".seg") {
-		if data := a.file(t, path); len(data) > 8<<10 {
-			data[4<<10] ^= 1
-		}
-	}
-	if _, err := keys.Get(GroupID(0).key('t' + 1)); err == nil {
-		t.Fatal("the damaged file was read")
-	}
-	c.await("a new copy", time.Second, func() bool { return a.lists[0] != nil && a.lists[0] != damaged })
-	c.write(1)
-	c.settle()
-}
-
 func TestADamagedEntryIsNotSpread(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
@@ -142,10 +115,9 @@ func TestADamagedEntryIsNotSpread(t *testing.T) {
 	c.Run(time.Second)
 	at := a.lists[0].group.log.slots[len(a.lists[0].group.log.slots)-2].at
 	a.file(t, a.host.logs.path(at.segment))[at.offset+at.size-1] ^= 1
-	damaged := a.lists[0]
 	c.heal()
 	c.settle()
-	if a.lists[0] == damaged {
+	if a.lists[0].group.log.unreadable == 0 {
 		t.Fatal("the damage went unnoticed")
 	}
 }

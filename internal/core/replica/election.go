@@ -60,7 +60,7 @@ func (g *Group) awaitElection(wait ticks) {
 			rank++
 		}
 	}
-	if h.syncer.stalled() {
+	if h.syncer.stalled() || g.held != nil {
 		rank += len(order)
 	}
 	g.campaignAt = h.now + wait + ticks(rank)*rankGap

@@ -1,41 +1,14 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
+	"sync"
 
-	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
 )
 
-func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
-
-// survives reports whether err is nil. Damage costs the copy, which the others will send again.
-// Any other error ends the process.
-func (g *Group) survives(err error, doing string) bool {
-	if isDamage(err) {
-		g.logger().Error("the copy is damaged", "while", doing, "error", err)
-		g.erase("it is damaged")
-	} else if err != nil {
-		g.host.must(err, fmt.Sprintf("group %d: %s", g.id, doing))
-	}
-	return err == nil
-}
-
-// eraseDamaged erases every copy with keys in a file that failed its checksum. That drops the file
-// without reading it. Until then, reads of the damaged part fail.
-func (h *Host) eraseDamaged() {
-	for _, damage := range h.store.Engine().TakeDamage() {
-		h.m.Log().Error("a file of the store is damaged", "file", damage.File, "error", damage.Err)
-		for _, g := range h.sorted {
-			if damage.Keys.Overlaps(g.id.space().Span()) {
-				g.erase("it is damaged")
-			}
-		}
-	}
-}
-
-// erase deletes the copy. If the group is still placed here, an empty copy follows it. To the other
-// voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
+// erase deletes a copy that the group has left behind. Damage is never a reason for that (repair.go). If the group is
+// still placed here, an empty copy follows it. To the other voters that is a wiped disk, and a crash half way leaves an
+// old one; they are ready for both.
 func (g *Group) erase(why string) {
 	h := g.host
 	if g.erasing || g.installing {
@@ -53,10 +26,56 @@ func (g *Group) erase(why string) {
 	h.turnSoon()
 	g.whenIdle(func() {
 		g.state.Close()
+		g.former.keep(g.keys)
 		g.occupy(h.m.Go, func() error { return g.keys.Replace(nil) }, func(err error) {
 			h.must(err, "erasing a copy")
 			h.remove(g)
 			h.Place(g.id, g.placement)
+			if next := h.groups[g.id]; next != nil {
+				next.former = g.former
+			} else {
+				g.former.close()
+			}
 		})
 	})
+}
+
+// former is what an erased copy held, for as long as its successor is not whole. Its history was of no use to the
+// group, but it may have the only sound copy of a value, and nobody may know that until a snapshot is read.
+// Its files are deleted, and stay open.
+type former struct {
+	mu   sync.RWMutex
+	keys *keyspace.Snapshot // or nil
+	// needless says that the next erasure is to make room, and that a rehearsal has shown the copy to have nothing unique.
+	needless bool
+}
+
+// keep leaves an earlier copy's keys in place, since what followed those was never whole.
+func (f *former) keep(keys *keyspace.Space) {
+	if f.needless {
+		f.needless = false
+		f.close()
+	} else if f.keys == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.keys = keys.Snapshot()
+	}
+}
+
+// read is safe from any goroutine.
+func (f *former) read(from func(keyspace.Reader)) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.keys != nil {
+		from(f.keys)
+	}
+}
+
+// close never waits for a reader. The next tick calls it again.
+func (f *former) close() {
+	if f.keys != nil && f.mu.TryLock() {
+		defer f.mu.Unlock()
+		f.keys.Close()
+		f.keys = nil
+	}
 }

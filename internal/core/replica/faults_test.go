@@ -51,6 +51,8 @@ type storm struct {
 	over      bool
 	oldDisks  map[*node]*vfs.MemFS
 	forgetful *node
+	// spoiledEntries has the group and the place of each value that was damaged in a log.
+	spoiledEntries [][2]int
 }
 
 func runFaults(t *testing.T, seed uint64) *cluster {
@@ -83,6 +85,9 @@ func (s *storm) rage(faults ...func(*node)) {
 	}
 	s.over = true
 	s.Run(4 * time.Second) // by when every fault has been undone
+	if s.rereads {
+		s.mended()
+	}
 	s.settle()
 	s.write(1)
 	s.settle()

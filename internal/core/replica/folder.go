@@ -14,18 +14,16 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 6
+const diskFormat = 7
 
 // What the data folder holds.
 const (
-	lockFile      = "LOCK"
-	identityFile  = "IDENTITY"
-	reserveFile   = "RESERVE"
-	copiesFolder  = "copies"
-	diskNameFile  = "copies/NAME" // see watermark.go
-	storeFolder   = "copies/store"
-	logFolder     = "copies/log"
-	damagedFolder = "damaged" // what copiesFolder held when it could not be opened
+	lockFile     = "LOCK"
+	identityFile = "IDENTITY"
+	reserveFile  = "RESERVE"
+	diskNameFile = "copies/NAME" // see watermark.go
+	storeFolder  = "copies/store"
+	logFolder    = "copies/log"
 )
 
 // identity says whose a data folder is.
@@ -97,17 +95,6 @@ func (f *folder) writeIdentity(self identity) error {
 		return err
 	}
 	return durable.WriteFile(f.fs, f.path(identityFile), append(text, '\n'))
-}
-
-// setAside makes the node an empty one. What it held is kept until the room is needed.
-func (f *folder) setAside() error {
-	if err := f.fs.RemoveAll(f.path(damagedFolder)); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(f.path(copiesFolder), f.path(damagedFolder)); err != nil {
-		return err
-	}
-	return durable.SyncFolder(f.fs, f.dir)
 }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }

@@ -39,9 +39,14 @@ type Group struct {
 	busySince   ticks    // zero unless a worker has the state machine. See busy.go.
 	queued      []func() // for when none has
 
-	sealed    checkpoint
-	settleErr error // why its keys lack some of what it has applied
-	sorting   bool
+	sealed  checkpoint
+	saved   uint64 // the index of the last checkpoint that is durable
+	sorting bool
+
+	holding
+	repair    repair
+	gapSearch gapSearch
+	former    *former
 
 	currency
 	comparison
@@ -75,15 +80,18 @@ func (g *Group) Store() *keyspace.Space { return g.keys }
 func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
 func (h *Host) openGroup(c storedCopy) *Group {
-	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
-	g.keys, g.sealed = h.store.Space(g.id.space()), checkpoint{g.applied.Index, h.now}
+	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied, former: &former{}}
+	g.keys, g.sealed, g.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
 	g.suspect()
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)
-	if g.survives(g.log.loadUnapplied(g.applied.Index), "reading the log") && g.survives(g.state.Load(), "loading") {
-		g.state.Loaded()
-		g.meetPeers()
+	g.intact = c.intact
+	if g.stateless = c.damage != nil; g.stateless {
+		g.hold(c.damage)
 	}
+	g.loadLog()
+	g.loaded(g.state.Load())
+	g.meetPeers()
 	return g
 }
 
@@ -144,8 +152,12 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 
 // tend runs once a tick while the group is awake, and reports whether it should stay so.
 func (g *Group) tend() bool {
-	if g.erasing || !g.survives(g.log.damage, "reading the log") || !g.survives(g.settleErr, "settling") {
+	if g.erasing {
 		return false
+	}
+	if g.log.hasGap() {
+		g.fillGap()
+		return true
 	}
 	g.tendIncoming()
 	switch {
@@ -167,7 +179,7 @@ func (g *Group) tend() bool {
 
 // publish tells the state machine and the host of any change in the copy's standing.
 func (g *Group) publish() {
-	s := Status{Ready: g.sound && !g.installing && !g.erasing, RaftTerm: g.term()}
+	s := Status{Ready: g.sound && g.serving() && !g.installing && !g.erasing, RaftTerm: g.term()}
 	if g.leader != nil {
 		s.Leader = g.leader.name
 	} else if g.lead != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,10 @@ type Config struct {
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.
 	Handicap func(GroupID) uint32
+	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
+	RemoteReplicas func(shard uint32) []machine.Peer
+	// Recall, if set, yields values of a shard that another replica may hold under a key that is not the same here. See repair.go.
+	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
 	Watermark []byte
 	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.
@@ -72,6 +77,9 @@ type Host struct {
 	peers     map[uint64]*peer // by Raft ID
 	peerList  []*peer
 	rollCalls *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
+	repairs   *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
+	gaps      *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
+	repaired  uint64
 
 	now          ticks
 	vouchedUntil ticks
@@ -111,13 +119,16 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	}
 	current := h.openWatermark(copies)
 	for _, stored := range copies {
-		h.openGroup(stored).intact = current
+		stored.intact = current
+		h.openGroup(stored)
 	}
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
+	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
+	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
 	h.probeDisk()
 	m.After(tick, h.tick)
 	return h, nil
@@ -154,6 +165,9 @@ type CopyReport struct {
 	Voters []string
 	// Settled is set on the leader, once the voters are the placement and all have caught up.
 	Settled bool
+	// Damaged counts the values that cannot be read, and one for a damaged index. Held says that they stop it applying.
+	Damaged int
+	Held    bool
 }
 
 // Copies describes this node's copies, in order of ID.
@@ -163,7 +177,10 @@ func (h *Host) Copies() []CopyReport {
 		if !g.erasing {
 			roster, _ := g.committedRoster()
 			voters := slices.Clone(roster.GetVoters())
-			reports = append(reports, CopyReport{ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled()})
+			reports = append(reports, CopyReport{
+				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled(),
+				Damaged: g.repair.damaged, Held: g.held != nil,
+			})
 		}
 	}
 	return reports
@@ -183,6 +200,9 @@ func (h *Host) Close() error {
 		p.flush()
 		p.pulse()
 	}
+	for _, g := range h.sorted {
+		g.former.close()
+	}
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])
 	}
@@ -201,7 +221,9 @@ func (h *Host) tick() {
 	h.saveLargest()
 	h.armWatermark()
 	h.watchSpeed()
-	h.eraseDamaged()
+	for _, g := range h.sorted {
+		g.tendRepair()
+	}
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()

@@ -45,6 +45,8 @@ type follower struct {
 	seeded   bool // this leader sent it whole
 	outgoing *outgoing
 	offerAt  ticks
+	// wantsSnapshot says that it is held, and that its log is of no use to it.
+	wantsSnapshot bool
 	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
 	sentWhole bool
 	// followedAt is when the latest roll call that it answered was made.
@@ -132,7 +134,7 @@ func (g *Group) hearFollower(from *peer, e envelope) bool {
 			g.resetProgress(from.name)
 		}
 		f := g.follower(from.name)
-		f.commit, f.sound = m.GetCommit(), e.sound
+		f.commit, f.sound, f.wantsSnapshot = m.GetCommit(), e.sound, e.wantsSnapshot
 		return m.GetIndex() <= g.log.last().index
 	case raftpb.MsgPreVote:
 		g.remind(from.name)
@@ -212,6 +214,7 @@ func (g *Group) tendLeadership() bool {
 		g.touch()
 	}
 	if !g.status.Leading {
+		g.yieldToSource()
 		return true
 	}
 	handing := g.tendHandOver()

@@ -78,7 +78,7 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
 		case g == nil:
 			h.reportNoCopy(p, e)
-		case g.erasing:
+		case g.erasing || g.log.hasGap():
 		case e.report != nil:
 			g.receiveReport(p, e.report)
 		default:

@@ -28,7 +28,10 @@ type raftLog struct {
 	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
 	rosters  []*replicapb.Roster // in entries that are not applied
 	restarts []restartMark       // likewise
-	damage   error               // met while reading
+	// fragments lie beyond a gap. See gap.go.
+	fragments []*fragment
+	// unreadable is the last entry that Raft has failed to read. A follower that needs it is sent a snapshot.
+	unreadable uint64
 }
 
 type slot struct {
@@ -108,7 +111,14 @@ func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(
 // restartAt drops every entry, and has the log go on after base.
 func (l *raftLog) restartAt(base position) {
 	l.store.writeMark(recordClear, l.id)
+	l.fragments = nil
+	l.rebase(base)
+}
+
+// rebase is restartAt for a log whose fragments may yet carry it on.
+func (l *raftLog) rebase(base position) {
 	l.cut(l.head.BaseIndex + 1)
+	l.unreadable = 0
 	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.index, base.term, base.index
 	l.saveHead()
 }
@@ -118,10 +128,16 @@ func (l *raftLog) restartAt(base position) {
 func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	at := position{applied.Term, applied.Index}
 	l.adoptTerm(max(at.term, l.last().term))
-	if !l.holds(at) {
+	switch {
+	case l.holds(at):
+	case l.hasGap() && at.index > l.head.BaseIndex:
+		l.rebase(at)
+	default:
 		l.restartAt(at)
 	}
-	l.head.Commit = min(max(l.head.Commit, at.index, foundingIndex), l.last().index)
+	l.head.Commit = max(l.head.Commit, at.index)
+	l.join()
+	l.head.Commit = min(max(l.head.Commit, foundingIndex), l.last().index)
 }
 
 // adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it
@@ -157,9 +173,9 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			entries = append(entries, l.recent[i-firstRecent])
 			continue
 		}
-		e, err := l.store.readEntry(l.slot(i).at)
-		if err != nil {
-			l.damage = err
+		e := l.store.readEntry(l.slot(i).at)
+		if e == nil {
+			l.unreadable = max(l.unreadable, i)
 			return nil, raft.ErrCompacted // the one error that Raft survives
 		}
 		entries = append(entries, e)
@@ -185,11 +201,4 @@ func (l *raftLog) LastIndex() (uint64, error)  { return l.last().index, nil }
 // Snapshot never has one: snapshots are streamed beside Raft, not through it.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
-}
-
-// loadUnapplied reads back the entries after applied, so that applying never waits for the disk.
-func (l *raftLog) loadUnapplied(applied uint64) error {
-	entries, _ := l.Entries(applied+1, l.last().index+1, 1<<63)
-	l.remember(entries)
-	return l.damage
 }

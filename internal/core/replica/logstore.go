@@ -4,14 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 )
 
@@ -25,24 +23,26 @@ import (
 //
 // A retired segment's file is written over under a new number, which spares each sync the file
 // system's own journal. What is left of its old contents must then read as the end of the log, and
-// those contents include bytes that tenants chose. So the checksums are seeded with a random salt,
-// which is drawn anew for each segment and never leaves this disk. Were the seed predictable, a tenant
+// those contents include bytes that tenants chose. So the checksums are seeded with a salt, which
+// differs for each segment and comes from a secret that never leaves this disk. Were the seed predictable, a tenant
 // could fill a document with records for a future segment, and a restart would replay one as soon as
 // the log happened to end where it begins.
 //
-// The first record holds the salt, and so is seeded with the segment's number instead. No payload can
-// lie at the start of a file. A process never appends to a segment that an earlier one began.
+// The first record holds the secret, and so is seeded with the segment's number instead. No payload can
+// lie at the start of a file. All segments hold the same secret, so damage to that record costs no other.
+// A process never appends to a segment that an earlier one began.
 type logStore struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes uint32
-	random       func() uint64
+	secret       uint64
 
 	segments []*segment // oldest first, numbered without gaps
 	waiting  []write    // for the next sync
 	retired  []*segment // to become spares after the next sync
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
+	gapped   bool       // it was damaged then
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
 
@@ -51,7 +51,7 @@ type logStore struct {
 
 // Kinds of record.
 const (
-	recordStart = 1 // opens a segment; it holds the length of the one before, and the salt
+	recordStart = 1 // opens a segment; it holds the length of the one before, and the secret
 	recordEntry = 2 // replaces any entries from its index on, unless it is the one already there
 	recordHead  = 3 // also drops the entries up to its base
 	recordClear = 4 // drops all the group's entries
@@ -71,6 +71,10 @@ type segment struct {
 	// Only a sync sets these.
 	file   vfs.File
 	length int64
+}
+
+func saltOf(secret uint64, segment uint32) uint64 {
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint32(nil, segment), secret)
 }
 
 // seedAt returns the seed of the checksum of the record at an offset.
@@ -129,9 +133,9 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 }
 
 func (s *logStore) startSegment(after *segment) *segment {
-	next := &segment{number: after.number + 1, salt: s.random()}
+	next := &segment{number: after.number + 1, salt: saltOf(s.secret, after.number+1)}
 	s.segments = append(s.segments, next)
-	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size), next.salt) })
+	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size), s.secret) })
 	return next
 }
 
@@ -151,18 +155,16 @@ func (s *logStore) readable(at location) bool {
 	return at.segment < s.written.segment || at.segment == s.written.segment && at.offset < s.written.offset
 }
 
-func (s *logStore) readEntry(at location) (*raftpb.Entry, error) {
+// readEntry returns nil if the entry is damaged.
+func (s *logStore) readEntry(at location) *raftpb.Entry {
 	seg, data := s.segments[at.segment-s.segments[0].number], make([]byte, at.size)
-	_, err := seg.file.ReadAt(data, int64(at.offset))
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	d := decoder{rest: openRecord(data, seg.salt)}
+	n, _ := seg.file.ReadAt(data, int64(at.offset)) // the checksum says whether that was enough
+	d := decoder{rest: openRecord(data[:n], seg.salt)}
 	_, _ = d.number(), d.number() // the kind and the group
 	if e := d.entry(d.number()); !d.bad {
-		return e, nil
+		return e
 	}
-	return nil, fmt.Errorf("%w: %s at byte %d", engine.ErrDamaged, s.path(at.segment), at.offset)
+	return nil
 }
 
 // seal returns the work that makes all that has been appended durable, and what to do on the loop

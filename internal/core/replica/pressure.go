@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
@@ -82,7 +80,7 @@ func (h *Host) compact() {
 	}, func(err error) {
 		h.compacting = false
 		switch {
-		case noRoom(err) || isDamage(err): // the store has reported damage, and eraseDamaged deals with it
+		case noRoom(err):
 			h.m.Log().Warn("a compaction failed, and will be tried again", "error", err)
 		case err != nil:
 			h.must(err, "compacting the store")
@@ -99,9 +97,6 @@ func (h *Host) tendRoom(p *Pressure) (err error) {
 		p.DiskFree, p.DiskTotal = disk.AvailBytes+h.reserve.held, disk.TotalBytes
 		p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, p.DiskFull)
 		p.OnReserve, err = h.reserve.renew(disk)
-	}
-	if p.DiskFree < p.DiskTotal/4 {
-		err = errors.Join(err, f.fs.RemoveAll(f.path(damagedFolder)))
 	}
 	return err
 }

@@ -4,66 +4,87 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
+const (
+	// sectorBytes is the least that a disk fails to read.
+	sectorBytes = 4 << 10
+	// Past a bad record, only short ones are looked for, and at the end of the log only so far: what lies past the end
+	// of a recycled segment was chosen by tenants, and each try costs a checksum. A head follows every append, and is short.
+	shortRecordBytes = 2 << 10
+	searchBytes      = 4 << 20
+)
+
 // replay rebuilds every group's log from the segments.
 type replay struct {
-	store *logStore
-	logs  map[GroupID]*raftLog
-	// first is the index of each log's first slot. It is apart from the head's base, because the
-	// oldest segment may begin in the middle of a log, before any head.
-	first map[GroupID]uint64
-	// broken says that the last segment read has intact records after the one where it stopped.
-	broken bool
+	store  *logStore
+	logger *slog.Logger
+	groups map[GroupID]*replayed
+	gaps   int
 }
 
-// openLogStore reads the log up to its first record that is not intact. After a crash that is the
-// torn end of a write that nobody was told of. If it is damage instead, what remains is an old disk:
-// every copy starts as if that were so, and the other voters make it up.
-func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, random: random}
-	r := &replay{store: s, logs: map[GroupID]*raftLog{}, first: map[GroupID]uint64{}}
-	numbers, err := s.list()
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, number := range numbers {
-		if follows, err := r.readSegment(number); err != nil {
-			return nil, nil, errors.Join(err, s.close())
-		} else if !follows {
-			break
-		}
-	}
-	if rest := numbers[len(s.segments):]; len(rest) > 1 || r.broken {
-		logger.Error("the log is damaged; other nodes will supply the rest of it", "near", s.path(numbers[max(len(s.segments)-1, 0)]))
-	}
-	for _, number := range slices.Backward(numbers[len(s.segments):]) {
-		if err := errors.Join(fs.Remove(s.path(number)), durable.SyncFolder(fs, dir)); err != nil {
-			return nil, nil, errors.Join(err, s.close())
-		}
-	}
+// replayed is what the log has of one group. The oldest segment may begin in the middle of it, before any head.
+type replayed struct {
+	head *replicapb.Head
+	// fragments are oldest first. There is only one unless the log has a gap.
+	fragments []*fragment
+	// gaps is how many the replay had passed when the last fragment began.
+	gaps int
+	// commit is from the last head before any gap. A later head may speak of entries that were lost in the gap, and
+	// that had replaced others which are still here.
+	commit uint64
+}
 
+// segmentStart is what a segment's first record says.
+type segmentStart struct {
+	sizeBefore uint32
+	secret     uint64
+}
+
+// openLogStore reads every record that is intact. Bad bytes with nothing intact after them are the torn end of
+// a write that nobody was told of, or else make this an old disk, which the other voters make up for. Any others
+// are a gap (gap.go).
+func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random()}
+	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}}
+	if err := r.readSegments(); err != nil {
+		return nil, nil, errors.Join(err, s.close())
+	}
 	last := &segment{}
 	if len(s.segments) > 0 {
 		last = s.segments[len(s.segments)-1]
 	}
-	s.replayed = location{segment: last.number, offset: last.size}
-	s.written = location{segment: s.startSegment(last).number}
-	for id, l := range r.logs {
-		if r.first[id] != l.head.BaseIndex+1 {
-			l.slots = nil
-		}
+	if s.gapped = r.gaps > 0; !s.gapped {
+		s.replayed = location{segment: last.number, offset: last.size}
 	}
-	return s, r.logs, nil
+	s.written = location{segment: s.startSegment(last).number}
+
+	logs := map[GroupID]*raftLog{}
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		logs[id] = r.groups[id].log(id, s)
+	}
+	return s, logs, nil
+}
+
+func (p *replayed) log(id GroupID, s *logStore) *raftLog {
+	l := newRaftLog(id, s)
+	l.head = p.head
+	if s.gapped {
+		l.head.Commit, l.head.CaughtUp = max(l.head.BaseIndex, p.commit), false
+		l.fragments = slices.DeleteFunc(p.fragments, func(f *fragment) bool { return len(f.slots) == 0 })
+		l.join()
+	} else if len(p.fragments) > 0 && p.fragments[0].first == l.head.BaseIndex+1 {
+		l.slots = p.fragments[0].slots
+	}
+	return l
 }
 
 func (s *logStore) list() (numbers []uint32, err error) {
@@ -78,78 +99,128 @@ func (s *logStore) list() (numbers []uint32, err error) {
 	return numbers, err
 }
 
-// readSegment replays a segment, if it follows on from all that has been replayed.
-func (r *replay) readSegment(number uint32) (follows bool, err error) {
+func (r *replay) readSegments() error {
 	s := r.store
-	file, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+	numbers, err := s.list()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	starts := map[uint32]*segmentStart{}
+	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
+		file, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified) // one that is missing is all gap
+		if err != nil {
+			return err
+		}
+		s.segments = append(s.segments, &segment{number: number, file: file})
+		if starts[number] = readStart(file, number); starts[number] != nil {
+			s.secret = starts[number].secret
+		}
+	}
+	for i, seg := range s.segments {
+		if seg.salt = saltOf(s.secret, seg.number); starts[seg.number] != nil {
+			seg.salt = saltOf(starts[seg.number].secret, seg.number)
+		}
+		if err := r.readSegment(seg, starts[seg.number+1], i == len(s.segments)-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readStart(file vfs.File, number uint32) *segmentStart {
+	data := make([]byte, 64)
+	n, _ := file.ReadAt(data, 0) // the checksum says whether that was enough
+	d := decoder{rest: openRecord(data[:n], uint64(number))}
+	kind, _, sizeBefore, secret := d.number(), d.number(), d.number(), d.number()
+	if d.bad || kind != recordStart {
+		return nil
+	}
+	return &segmentStart{uint32(sizeBefore), secret}
+}
+
+// readSegment replays a segment. The start of the next, if that could be read, says where it ends.
+func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error {
+	data, whole, err := readAndSync(seg.file)
 	if err != nil {
-		return false, err
+		return err
 	}
-	data, err := readAndSync(file)
-	salt, follows := s.continuedBy(number, data)
-	if err != nil || !follows {
-		return false, errors.Join(err, file.Close())
+	reach := searchBytes
+	if next != nil {
+		data, reach = data[:min(len(data), int(next.sizeBefore))], len(data)
 	}
-	seg := &segment{number: number, salt: salt, file: file}
-	s.segments = append(s.segments, seg)
-	for body := openRecord(data, seg.seedAt(0)); body != nil; body = openRecord(data[seg.size:], salt) {
-		at := location{number, seg.size, uint32(recordHeader + len(body))}
+	for {
+		body := openRecord(data[seg.size:], seg.seedAt(seg.size))
+		if body == nil {
+			skip := nextIntact(data[seg.size:], seg.salt, reach)
+			if skip == 0 {
+				break
+			}
+			r.noteGap(seg)
+			seg.size += uint32(skip)
+			continue
+		}
+		at := location{seg.number, seg.size, uint32(recordHeader + len(body))}
 		if !r.apply(body, at) {
-			return false, fmt.Errorf("%w: %s has a record at byte %d that makes no sense", engine.ErrDamaged, s.path(number), at.offset)
+			return fmt.Errorf("%w: %s at byte %d", errSenseless, r.store.path(seg.number), at.offset)
 		}
 		seg.size += at.size
 	}
-	r.broken = intactLater(data[seg.size:], salt) || intactNearby(data[seg.size:], salt)
-	return true, nil
-}
-
-// intactLater steps over bad records by their lengths, looking for a good one. A write that was
-// merely cut short has none after it.
-func intactLater(data []byte, salt uint64) bool {
-	for len(data) >= recordHeader && openRecord(data, salt) == nil {
-		data = data[min(len(data), recordHeader+int(binary.LittleEndian.Uint32(data[8:]))):]
+	if next != nil && seg.size < next.sizeBefore {
+		r.noteGap(seg)
+	} else if last && seg.size == 0 && whole {
+		return r.store.removeLast()
 	}
-	return len(data) >= recordHeader
+	return nil
 }
 
-// intactNearby looks for a good record at every offset, in case it is a length that is damaged. It tries only
-// short records, and not far, since what lies past the end of a recycled segment was chosen by tenants.
-func intactNearby(data []byte, salt uint64) bool {
-	const reach, short = 256 << 10, 2 << 10
-	for offset := range min(len(data), reach) {
-		if openRecord(data[offset:min(len(data), offset+short)], salt) != nil {
-			return true
+// errSenseless is a bug, and no damage.
+var errSenseless = errors.New("a record of the log passes its checksum and makes no sense")
+
+func (r *replay) noteGap(seg *segment) {
+	r.gaps++
+	r.logger.Error("the log is damaged; reading on past the damage", "file", r.store.path(seg.number), "offset", seg.size)
+}
+
+// removeLast removes a segment that was begun just before a crash, and has no record.
+func (s *logStore) removeLast() error {
+	last := s.segments[len(s.segments)-1]
+	s.segments = s.segments[:len(s.segments)-1]
+	return errors.Join(last.file.Close(), s.fs.Remove(s.path(last.number)), durable.SyncFolder(s.fs, s.dir))
+}
+
+// nextIntact returns the offset of the first intact record after the bad one that data starts with, or zero.
+func nextIntact(data []byte, salt uint64, reach int) int {
+	if len(data) < recordHeader {
+		return 0
+	}
+	// Unless it is the length that is damaged, this finds a record of any size.
+	claimed := min(len(data), recordHeader+int(binary.LittleEndian.Uint32(data[8:])))
+	for offset := 1; offset < min(len(data), reach); offset++ {
+		if offset == claimed && openRecord(data[offset:], salt) != nil || openRecord(data[offset:min(len(data), offset+shortRecordBytes)], salt) != nil {
+			return offset
 		}
 	}
-	return false
+	return 0
 }
 
 // readAndSync makes what it reads durable: a process that was killed may have left it in the cache.
-func readAndSync(file vfs.File) ([]byte, error) {
+// It returns zeros for the sectors that the disk fails to read, and reports whether there were none.
+func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(file, data); err != nil {
-		return nil, err
+	data, whole = make([]byte, info.Size()), true
+	if n, _ := file.ReadAt(data, 0); n < len(data) {
+		for offset := 0; offset < len(data); offset += sectorBytes {
+			sector := data[offset:min(len(data), offset+sectorBytes)]
+			if n, _ := file.ReadAt(sector, int64(offset)); n < len(sector) {
+				clear(sector)
+				whole = false
+			}
+		}
 	}
-	return data, file.SyncData()
-}
-
-// continuedBy reads a segment's first record. It returns the segment's salt, and whether the segment
-// begins where those that have been read end.
-func (s *logStore) continuedBy(number uint32, data []byte) (salt uint64, follows bool) {
-	d := decoder{rest: openRecord(data, uint64(number))}
-	kind, _, sizeBefore, salt := d.number(), d.number(), d.number(), d.number()
-	if d.bad || kind != recordStart {
-		return 0, false
-	}
-	if len(s.segments) == 0 {
-		return salt, true
-	}
-	before := s.segments[len(s.segments)-1]
-	return salt, number == before.number+1 && sizeBefore == uint64(before.size)
+	return data, whole, file.SyncData()
 }
 
 func (r *replay) apply(body []byte, at location) (ok bool) {
@@ -159,38 +230,49 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	case recordStart:
 		return !d.bad
 	case recordErase:
-		delete(r.logs, id)
+		delete(r.groups, id)
 		return !d.bad
 	}
-	l := r.logs[id]
-	if l == nil {
-		l = newRaftLog(id, r.store)
-		r.logs[id] = l
+	p := r.groups[id]
+	if p == nil {
+		p = &replayed{head: &replicapb.Head{}}
+		r.groups[id] = p
 	}
 	switch kind {
 	case recordEntry:
-		r.place(l, d.number(), slot{term: d.number(), at: at})
+		p.place(d.number(), slot{term: d.number(), at: at}, r.gaps)
 	case recordHead:
-		l.head = &replicapb.Head{}
-		d.require(l.head.UnmarshalVT(d.rest) == nil)
-		for ; len(l.slots) > 0 && r.first[id] <= l.head.BaseIndex; r.first[id]++ {
-			l.slots = l.slots[1:]
+		p.head = &replicapb.Head{}
+		if d.require(p.head.UnmarshalVT(d.rest) == nil); r.gaps == 0 {
+			p.commit = p.head.Commit
+			for _, f := range p.fragments {
+				for ; len(f.slots) > 0 && f.first <= p.head.BaseIndex; f.first++ {
+					f.slots = f.slots[1:]
+				}
+			}
 		}
 	case recordClear:
-		l.slots = nil
+		p.fragments, p.commit = nil, 0
 	default:
 		return false
 	}
 	return !d.bad
 }
 
-func (r *replay) place(l *raftLog, index uint64, s slot) {
-	switch i := index - r.first[l.id]; {
-	case index < r.first[l.id] || i > uint64(len(l.slots)):
-		r.first[l.id], l.slots = index, []slot{s}
-	case i < uint64(len(l.slots)) && l.slots[i].term == s.term:
-		l.slots[i] = s // it was only carried forward, out of a segment that was to be retired
+func (p *replayed) place(index uint64, s slot, gaps int) {
+	var f *fragment
+	if n := len(p.fragments); n > 0 && p.gaps == gaps {
+		f = p.fragments[n-1]
+	}
+	switch {
+	case f == nil || index < f.first || index > f.first+uint64(len(f.slots)):
+		if p.gaps = gaps; gaps == 0 {
+			p.fragments = nil
+		}
+		p.fragments = append(p.fragments, &fragment{first: index, slots: []slot{s}})
+	case f.termAt(index) == s.term:
+		f.slots[index-f.first] = s // it was only carried forward, out of a segment that was to be retired
 	default:
-		l.slots = append(l.slots[:i], s)
+		f.slots = append(f.slots[:index-f.first], s)
 	}
 }

@@ -13,16 +13,22 @@ func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
 	roster, pending := g.committedRoster()
 	lineage, pendingLineage := g.lineage()
+	if g.stateless {
+		lineage, pendingLineage = nil, nil // its log has only the end of it, for which no other copy may be erased
+	}
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing,
 		PresumedIntact: g.host.config.VouchAfter > 0 && g.log.head.CaughtUp,
-		Elected:        g.lead != nil, RosterAnnounced: g.rosterAnnounced(),
+		Elected:        g.lead != nil, RosterAnnounced: g.rosterAnnounced(), Damaged: g.repair.damaged > 0,
 	}
 }
 
 func (g *Group) sendReport(to *peer, ask bool) {
+	if g.log.hasGap() {
+		return // it does not know yet how long its log is
+	}
 	r := g.report()
 	r.Ask, r.Echo = ask, g.reports[to.name].GetNonce()
 	g.acked = position{} // the receiver may start counting afresh
@@ -114,7 +120,7 @@ func (g *Group) hearLeader(r *replicapb.Report) {
 		}
 	case !r.RosterAnnounced:
 		// The others may still need this replica, should the leader die now.
-	case g.unplaced():
+	case g.unplaced() && !r.Damaged:
 		g.erase("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.

@@ -33,7 +33,7 @@ func (h *Host) retireSegments() {
 		if !g.erasing {
 			g.log.carryForward(through, g.applied.Index)
 		}
-		if g.log.lastIn(through) > g.sealed.index {
+		if g.log.lastIn(through) > g.sealed.applied.Index {
 			g.seal()
 		}
 	}
@@ -44,6 +44,9 @@ func (h *Host) retireSegments() {
 	h.awaitSaved(h.sorted, func() {
 		h.retiring = false
 		for _, g := range h.sorted {
+			if !g.erasing && !g.installing {
+				g.log.carryForward(through, g.saved) // there is nothing to carry unless damage has stopped the checkpoint
+			}
 			if !g.erasing {
 				g.log.truncateThrough(through)
 			}
@@ -87,14 +90,24 @@ func (s *logStore) retire(through uint32) {
 	s.segments = s.segments[n:]
 }
 
-// carryForward writes the entries after applied again, if any lies in a segment that is to go.
-func (l *raftLog) carryForward(through uint32, applied uint64) {
-	unapplied := l.slots[applied-l.head.BaseIndex:]
-	if !slices.ContainsFunc(unapplied, func(s slot) bool { return s.at.segment <= through }) {
+// carryForward writes the entries after an index again, if any lies in a segment that is to go.
+func (l *raftLog) carryForward(through uint32, after uint64) {
+	kept := l.from(max(after, l.head.BaseIndex) + 1)
+	if !slices.ContainsFunc(kept.slots, func(s slot) bool { return s.at.segment <= through }) {
 		return
 	}
-	for i, e := range l.recent[len(l.recent)-len(unapplied):] {
-		unapplied[i].at = l.store.writeEntry(l.id, e)
+	pieces := l.read(kept)
+	if len(pieces) == 0 {
+		return
+	}
+	// Only applied entries can be unreadable. If one is, it and those before it go, and only a snapshot can stand for them.
+	if last := pieces[len(pieces)-1]; last.last() == l.last() {
+		for i, e := range last.entries {
+			l.slots[last.first-l.head.BaseIndex-1+uint64(i)].at = l.store.writeEntry(l.id, e)
+		}
+		if len(last.entries) > len(l.recent) {
+			l.recent = last.entries // they cannot be read back until they are written
+		}
 	}
 }
 

@@ -63,6 +63,8 @@ func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 		return replicapb.Reply_MORE
 	case !g.compared:
 		return replicapb.Reply_REFUSED
+	case g.wantsSnapshot() && o.Applied.Index >= g.applied.Index:
+		return replicapb.Reply_MORE
 	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
 		// To install it would drop the entries after it, which this copy may have acknowledged.
 		return replicapb.Reply_DONE
@@ -109,17 +111,15 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 	switch {
 	case in.builder != nil:
 		g.writeChunk(in, chunk)
-	case chunk.Last:
-		g.endRehearsal(in)
 	default:
-		g.sendReply(from, id, replicapb.Reply_MORE)
+		g.rehearse(in, chunk)
 	}
 }
 
 func (g *Group) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 	h, from, id := g.host, in.from, in.id
 	in.writing = true
-	h.offLoop(func() error { return in.write(g.id, chunk) }, func(err error) {
+	h.offLoop(func() error { return in.write(g, chunk) }, func(err error) {
 		in.writing = false
 		switch {
 		case g.incoming != in:
@@ -161,29 +161,32 @@ func (g *Group) install(in *incoming) {
 	g.whenIdle(func() {
 		g.occupy(h.m.Go, replace, func(err error) {
 			h.receiving--
-			g.installing, g.settleErr = false, nil
-			if !g.survives(err, "installing a snapshot") {
-				h.discard(in.builder)
-			} else if g.survives(loadErr, "loading a snapshot") {
-				g.installed(in)
-			}
+			h.must(err, "installing a snapshot")
+			g.installed(in, loadErr)
 		})
 	})
 }
 
-func (g *Group) installed(in *incoming) {
-	g.applied, g.sealed = in.offer.Applied, checkpoint{in.offer.Applied.Index, g.host.now}
+func (g *Group) installed(in *incoming, loadErr error) {
+	g.installing, g.holding, g.repair.source = false, holding{shown: max(g.shown, g.applied.Index), spoiled: true}, ""
+	g.applied, g.sealed, g.saved = in.offer.Applied, checkpoint{in.offer.Applied, g.host.now}, in.offer.Applied.Index
 	at := position{g.applied.Term, g.applied.Index}
 	g.log.adoptTerm(in.offer.Term)
-	g.log.restartAt(at)
+	if g.log.holds(at) && !in.offer.Seed {
+		g.log.head.Commit = max(g.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
+		g.loadLog()
+	} else {
+		g.log.restartAt(at)
+	}
 	if in.offer.Seed {
 		g.suspect()
 		g.compared, g.floor, g.seededIn = true, at, in.offer.Term
 	}
-	g.state.Loaded()
+	g.loaded(loadErr)
 	g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
-	g.meetPeers()
-	g.startRaft()
+	if g.meetPeers(); g.compared {
+		g.startRaft()
+	}
 	g.sendReply(in.from, in.id, replicapb.Reply_DONE)
 }
 

@@ -51,12 +51,36 @@ func (g *Group) redundant() bool {
 	return len(others) >= 2 && !slices.ContainsFunc(others, func(node string) bool { return !g.knownCurrent(node) })
 }
 
+// rehearse takes a chunk and keeps nothing of it. It refuses one that lacks a value which this replica has. The sender
+// will have fetched that before it tries again.
+func (g *Group) rehearse(in *incoming, chunk *replicapb.Chunk) {
+	var needed bool
+	g.host.offLoop(func() error {
+		if w := chunk.Damaged; w != nil {
+			needed = g.recall(w.Key, checksumOf(w)) != nil
+		}
+		return nil
+	}, func(error) {
+		switch {
+		case g.incoming != in:
+		case needed:
+			g.abortIncoming()
+			g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+		case chunk.Last:
+			g.endRehearsal(in)
+		default:
+			g.sendReply(in.from, in.id, replicapb.Reply_MORE)
+		}
+	})
+}
+
 // endRehearsal makes room for a snapshot that has arrived whole.
 func (g *Group) endRehearsal(in *incoming) {
 	verdict := g.judge(in.from, in.offer)
 	g.abortIncoming()
 	g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
 	if verdict == replicapb.Reply_MORE && g.redundant() {
+		g.former.needless = true
 		g.erase("the disk cannot hold both it and the snapshot that replaces it")
 	}
 }

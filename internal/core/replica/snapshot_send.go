@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
@@ -54,8 +55,8 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 		return
 	}
 	seed := g.unseeded(node)
-	needed := seed && g.status.Leading || !seed && progress.Next <= g.log.head.BaseIndex
-	if !needed || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
+	needed := seed && g.status.Leading || !seed && (progress.Next <= max(g.log.head.BaseIndex, g.log.unreadable) || f.wantsSnapshot)
+	if !needed || g.spoiled || g.stateless || g.wantsSnapshot() || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
 		return
 	}
 	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: g.id.Prefix(), deadline: h.now + transferTimeout}
@@ -112,7 +113,7 @@ func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 		g.host.m.After(g.rest(o), func() { g.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
 		g.abortOutgoing(f)
-		f.seeded, f.sentWhole = f.seeded || o.seed, false
+		f.seeded, f.sentWhole, f.wantsSnapshot = f.seeded || o.seed, false, false
 		g.resetProgress(from.name)
 	default:
 		g.abortOutgoing(f)
@@ -157,13 +158,15 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 	o.sentBytes += size
 	var next []byte
 	g.host.offLoop(func() (err error) {
-		chunk.Pairs, next, err = readChunk(o.view, o.next, g.id.prefixEnd(), int(size))
+		next, err = readChunk(chunk, o.view, o.next, g.id.prefixEnd(), int(size))
 		return err
 	}, func(err error) {
 		o.reading = false
 		if f.outgoing != o {
 			g.host.endTransfer(o)
-		} else if g.survives(err, "reading a snapshot") {
+		} else if !g.survives(err, "reading a snapshot") {
+			g.abortOutgoing(f)
+		} else {
 			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
 			f.sentWhole = chunk.Last
 			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
@@ -171,18 +174,24 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 	})
 }
 
-// readChunk returns about size bytes of pairs from a key on, and the key after them, if any.
-func readChunk(view *keyspace.Snapshot, from, end []byte, size int) (compressed, next []byte, err error) {
+// readChunk fills a chunk with about size bytes of pairs from a key on, and returns the key after them, if any.
+// A value that is damaged ends the chunk, and goes as its checksum.
+func readChunk(chunk *replicapb.Chunk, view *keyspace.Snapshot, from, end []byte, size int) (next []byte, err error) {
 	pairs := make([]byte, 0, size+size/8)
-	err = view.Scan(from, end, func(key, value []byte) bool {
-		if len(pairs) >= size {
+	err = keyspace.ScanPastDamage(view, from, end, func(key, value []byte, damage *engine.Damage) bool {
+		switch {
+		case len(pairs) >= size || chunk.Damaged != nil:
 			next = slices.Clone(key)
 			return false
+		case damage != nil:
+			chunk.Damaged = wanted(damage)
+		default:
+			pairs = appendBytesField(appendBytesField(pairs, key), value)
 		}
-		pairs = appendBytesField(appendBytesField(pairs, key), value)
 		return true
 	})
-	return snappy.Encode(nil, pairs), next, err
+	chunk.Pairs = snappy.Encode(nil, pairs)
+	return next, err
 }
 
 func (g *Group) abortOutgoing(f *follower) {

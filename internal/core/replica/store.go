@@ -23,22 +23,25 @@ func openStore(m machine.Machine, f *folder, c Config) (*keyspace.Store, error) 
 	return keyspace.NewStore(e, m.Self().Life), nil
 }
 
-// appliedStates finds every group that has state in the store.
-func appliedStates(e engine.Engine) (map[GroupID]*replicapb.Applied, error) {
+// appliedStates finds every group that has state in the store. If one's cannot be read, it is nil, and damage says why.
+func appliedStates(e engine.Engine) (states map[GroupID]*replicapb.Applied, damage map[GroupID]error, _ error) {
 	spaces, err := e.Spaces()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	states := map[GroupID]*replicapb.Applied{}
+	states, damage = map[GroupID]*replicapb.Applied{}, map[GroupID]error{}
 	for _, space := range spaces {
-		id := GroupID(space)
-		value, err := e.Space(space).Get(id.appliedKey(), nil)
-		if err != nil {
-			return nil, err
-		}
-		if states[id] = (&replicapb.Applied{}); value == nil || states[id].UnmarshalVT(value) != nil {
-			return nil, fmt.Errorf("%w: group %d has state but no applied index", engine.ErrDamaged, id)
+		id, applied := GroupID(space), &replicapb.Applied{}
+		switch value, err := e.Space(space).Get(id.appliedKey(), nil); {
+		case isDamage(err):
+			states[id], damage[id] = nil, err
+		case err != nil:
+			return nil, nil, err
+		case value == nil || applied.UnmarshalVT(value) != nil:
+			return nil, nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
+		default:
+			states[id] = applied
 		}
 	}
-	return states, nil
+	return states, damage, nil
 }

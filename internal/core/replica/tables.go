@@ -14,7 +14,8 @@ import (
 var errBadChunk = errors.New("a malformed chunk")
 
 // write adds a chunk to the snapshot's tables. It blocks, and runs off the loop.
-func (in *incoming) write(id GroupID, chunk *replicapb.Chunk) error {
+func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
+	id := g.id
 	if size, err := snappy.DecodedLen(chunk.Pairs); err != nil || size > limits.MessageBytes {
 		return errBadChunk
 	}
@@ -32,6 +33,18 @@ func (in *incoming) write(id GroupID, chunk *replicapb.Chunk) error {
 			return errBadChunk
 		}
 		in.builder.Set(key, value)
+	}
+	if w := chunk.Damaged; w != nil {
+		if !bytes.HasPrefix(w.Key, prefix) || w.Size == 0 || w.Size > limits.MessageBytes {
+			return errBadChunk
+		}
+		// This replica may have the only sound copy, and is about to give up all that it has.
+		sum := checksumOf(w)
+		if value := g.recall(w.Key, sum); value != nil {
+			in.builder.Set(w.Key, value)
+		} else {
+			in.builder.SetDamaged(w.Key, sum)
+		}
 	}
 	if chunk.Last {
 		return in.builder.Finish()

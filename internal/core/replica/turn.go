@@ -134,7 +134,7 @@ func (g *Group) send(m *raftpb.Message) {
 	}
 	e := envelope{group: g.id, era: g.era(), doubt: g.doubt, message: m}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		e.sound, e.mark = g.sound, lastMark(g.applied.Lineage)
+		e.sound, e.wantsSnapshot, e.mark = g.sound && g.serving(), g.wantsSnapshot(), lastMark(g.applied.Lineage)
 		m.Commit = new(g.log.head.Commit) // tells the leader when it may fall silent
 	}
 	to.send(e)
@@ -150,9 +150,6 @@ func (g *Group) finishTurn() {
 	g.publish()
 	g.finishBarriers()
 	g.handOver()
-	if g.log.damage != nil {
-		g.wake()
-	}
 	if g.node != nil && g.node.HasReady() {
 		g.touch()
 	}

@@ -17,11 +17,12 @@ type envelope struct {
 	group  GroupID
 	report *replicapb.Report
 
-	message *raftpb.Message
-	era     uint64
-	doubt   doubt
-	sound   bool
-	mark    uint32 // of the last Restart that it has applied
+	message       *raftpb.Message
+	era           uint64
+	doubt         doubt
+	sound         bool
+	wantsSnapshot bool   // it is held
+	mark          uint32 // of the last Restart that it has applied
 }
 
 const (
@@ -30,6 +31,7 @@ const (
 	flagSound
 	flagWhole
 	flagLossy
+	flagWantsSnapshot
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -49,6 +51,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	}
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole) | flagIf(e.doubt.lossy, flagLossy)
+	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot)
 	b = appendNumbers(b, uint64(e.group), flags, e.era, uint64(e.mark), e.doubt.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
@@ -67,6 +70,7 @@ func (d *decoder) envelope() envelope {
 		return e
 	}
 	e.era, e.mark, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
+	e.wantsSnapshot = flags&flagWantsSnapshot != 0
 	e.doubt = doubt{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 
 	v := &struct {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -52,12 +53,12 @@ func FuzzReplay(f *testing.F) {
 			t.Fatal(err)
 		}
 		_, logs, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
-		if err != nil && !isDamage(err) {
+		if err != nil && !errors.Is(err, errSenseless) {
 			t.Fatal(err)
 		}
 		for _, l := range logs {
 			l.alignWith(&replicapb.Applied{})
-			_ = l.loadUnapplied(0)
+			l.load(&replicapb.Applied{})
 		}
 	})
 }

@@ -74,6 +74,8 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 	case answer == shard.Provisional && r.unconfirmed():
 		r.refuse(j, pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s has no lease, so cannot say whether its takeover stands; try again, or read in %s",
 			r.region.Name(), r.region.Other().Name()))
+	case answer == shard.Damaged:
+		r.considerDamaged(j, s, response)
 	case j.source == farRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
 		r.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
@@ -83,6 +85,23 @@ func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 		r.considerUnfit(j, s, response)
 	default:
 		r.respond(j, response)
+	}
+}
+
+// damagedHops is enough to ask each of the other replicas twice.
+const damagedHops = 6
+
+// considerDamaged takes a read that has met damage to the other replicas, and then to the other region. It is tried
+// here again before each, since repair seldom takes longer than that.
+func (r *Router) considerDamaged(j *job, s *shard.Shard, refusal *pb.Response) {
+	switch {
+	case j.source != client:
+		r.decline(j, refusal)
+	case j.hops < damagedHops:
+		j.Floor, j.fallback = max(j.Floor, s.AppliedIndex()), refusal // no other may show less than this one has
+		r.pass(j, nil, refusal)
+	case !r.passRemote(j, refusal):
+		r.respond(j, refusal)
 	}
 }
 

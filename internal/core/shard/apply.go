@@ -62,7 +62,9 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 			c.command(e.Data)
 		}
 		c.interrupted = c.interrupted || !c.account.Readable()
-		c.announceRestart()
+		if c.announceRestart(); c.err != nil {
+			return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
+		}
 	}
 	c.finish()
 	if c.err != nil {

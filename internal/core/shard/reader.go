@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"errors"
+
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -23,6 +26,8 @@ const (
 	// Outdated is for the client only if the other region cannot be asked: that has taken the tenant over,
 	// and the copy has yet to apply the takeover, or what was written since.
 	Outdated
+	// Damaged is a refusal: the replica cannot read what was asked for, and another may be able to.
+	Damaged
 	// Unfit is a refusal; another copy, or this one later, may do better.
 	Unfit
 )
@@ -43,6 +48,9 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 			response, answer = unreadable(now.Account).Response(), Unfit
 		}
 	})
+	if errors.Is(reader.r.err, engine.ErrDamaged) {
+		return s.errDamaged().Response(), Damaged
+	}
 	if !ok {
 		return s.NotCaughtUp().Response(), Unfit
 	}
@@ -67,6 +75,11 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 // NotCaughtUp is the refusal of a replica that is not ready, or not current.
 func (s *Shard) NotCaughtUp() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID)
+}
+
+func (s *Shard) errDamaged() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this needs data of shard %d that is damaged on disk, and no replica has supplied it yet; "+
+		"try again, and if it lasts see `homeport status`", s.ID)
 }
 
 // Read answers a request that changes nothing. It blocks, and is safe from any goroutine.
@@ -101,7 +114,7 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	if !r.view.ready {
 		return false
 	}
-	if read(r); r.err != nil {
+	if read(r); r.err != nil && !errors.Is(r.err, engine.ErrDamaged) { // repair reports damage, and only once
 		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
 	}
 	return r.err == nil

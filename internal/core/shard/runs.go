@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
 )
 
 // The logs and the undo are series: items numbered by offset, added at one end and dropped at the other.
@@ -65,10 +68,10 @@ func (s *source) runs(in series, offset uint64, visit func(run) bool) {
 
 // end returns the offset of a series' last item, which is known to be at least so much.
 func (s *source) end(of series, least uint64) uint64 {
-	s.scan(of.key(least), of.key(math.MaxUint64), func(key, _ []byte) bool {
+	s.check(keyspace.ScanPastDamage(s.from, of.key(least), of.key(math.MaxUint64), func(key, _ []byte, _ *engine.Damage) bool {
 		least = offsetOf(key)
 		return true
-	})
+	}))
 	return least
 }
 

@@ -406,6 +406,8 @@ type Report struct {
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// Its disk holds all of that if an operator's standing word is true. See absent.go.
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
+	// It has values that it cannot read, so a replica that the group has left is still needed.
+	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its roster is committed.
@@ -559,6 +561,13 @@ func (x *Report) GetIntact() bool {
 func (x *Report) GetPresumedIntact() bool {
 	if x != nil {
 		return x.PresumedIntact
+	}
+	return false
+}
+
+func (x *Report) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -1131,8 +1140,10 @@ type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Compressed with Snappy: length, key, length, value, and so on.
-	Pairs         []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
-	Last          bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Pairs []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Last  bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// A value that the sender cannot read. It follows the pairs.
+	Damaged       *Wanted `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1197,13 @@ func (x *Chunk) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *Chunk) GetDamaged() *Wanted {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
 }
 
 // Reply answers an offer or a chunk.
@@ -1242,6 +1260,331 @@ func (x *Reply) GetTerm() uint64 {
 	return 0
 }
 
+// RepairRequest asks another replica of a group, in either region, for values that the sender cannot read.
+type RepairRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Values        []*Wanted              `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairRequest) Reset() {
+	*x = RepairRequest{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRequest) ProtoMessage() {}
+
+func (x *RepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
+func (*RepairRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RepairRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RepairRequest) GetValues() []*Wanted {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+// Wanted names a value by its key and its checksum.
+type Wanted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Crc           uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wanted) Reset() {
+	*x = Wanted{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wanted) ProtoMessage() {}
+
+func (x *Wanted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
+func (*Wanted) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Wanted) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Wanted) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Wanted) GetCrc() uint32 {
+	if x != nil {
+		return x.Crc
+	}
+	return 0
+}
+
+// RepairReply also says whether the sender's snapshot would help, where its values do not.
+type RepairReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each that was wanted, and empty if the sender lacks it.
+	Values        [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	AppliedIndex  uint64   `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Ready         bool     `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Damaged       bool     `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	IndexDamaged  bool     `protobuf:"varint,5,opt,name=index_damaged,json=indexDamaged,proto3" json:"index_damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairReply) Reset() {
+	*x = RepairReply{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairReply) ProtoMessage() {}
+
+func (x *RepairReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
+func (*RepairReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RepairReply) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *RepairReply) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *RepairReply) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *RepairReply) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *RepairReply) GetIndexDamaged() bool {
+	if x != nil {
+		return x.IndexDamaged
+	}
+	return false
+}
+
+// GapRequest asks another replica of a group for the entries that led up to one which the sender holds.
+type GapRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender has all up to here.
+	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The mark of the last Restart that the sender has applied.
+	Mark          uint32 `protobuf:"fixed32,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapRequest) Reset() {
+	*x = GapRequest{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapRequest) ProtoMessage() {}
+
+func (x *GapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
+func (*GapRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GapRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GapRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GapRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GapRequest) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *GapRequest) GetMark() uint32 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+// GapReply has some of those entries, or none.
+type GapReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first, from the one just before the entry that was named.
+	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Leading       bool     `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapReply) Reset() {
+	*x = GapReply{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapReply) ProtoMessage() {}
+
+func (x *GapReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
+func (*GapReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GapReply) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *GapReply) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
@@ -1271,7 +1614,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xd4\x04\n" +
+	"heirNonces\"\xee\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -1292,6 +1635,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
 	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xc8\x02\n" +
 	"\x05Pulse\x12\x14\n" +
@@ -1333,18 +1677,42 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\aapplied\x18\x03 \x01(\v2\x19.homeport.replica.AppliedR\aapplied\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\bR\x04seed\x12\x14\n" +
-	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"M\n" +
+	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"\x81\x01\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x82\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x122\n" +
+	"\adamaged\x18\t \x01(\v2\x18.homeport.replica.WantedR\adamaged\"\x82\x01\n" +
 	"\x05Reply\x129\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1f.homeport.replica.Reply.VerdictR\averdict\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"*\n" +
 	"\aVerdict\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02B7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
+	"\x04DONE\x10\x02\"W\n" +
+	"\rRepairRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x120\n" +
+	"\x06values\x18\x02 \x03(\v2\x18.homeport.replica.WantedR\x06values\"@\n" +
+	"\x06Wanted\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x9f\x01\n" +
+	"\vRepairReply\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
+	"\adamaged\x18\x04 \x01(\bR\adamaged\x12#\n" +
+	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\"x\n" +
+	"\n" +
+	"GapRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\aR\x04mark\">\n" +
+	"\bGapReply\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
+	"\aleading\x18\x02 \x01(\bR\aleadingB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_core_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1359,23 +1727,28 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
-	(Reply_Verdict)(0), // 0: homeport.replica.Reply.Verdict
-	(*Roster)(nil),     // 1: homeport.replica.Roster
-	(*Applied)(nil),    // 2: homeport.replica.Applied
-	(*Head)(nil),       // 3: homeport.replica.Head
-	(*Era)(nil),        // 4: homeport.replica.Era
-	(*Report)(nil),     // 5: homeport.replica.Report
-	(*Pulse)(nil),      // 6: homeport.replica.Pulse
-	(*Standing)(nil),   // 7: homeport.replica.Standing
-	(*Handicap)(nil),   // 8: homeport.replica.Handicap
-	(*RollCall)(nil),   // 9: homeport.replica.RollCall
-	(*RollAnswer)(nil), // 10: homeport.replica.RollAnswer
-	(*Transfer)(nil),   // 11: homeport.replica.Transfer
-	(*Offer)(nil),      // 12: homeport.replica.Offer
-	(*Chunk)(nil),      // 13: homeport.replica.Chunk
-	(*Reply)(nil),      // 14: homeport.replica.Reply
+	(Reply_Verdict)(0),    // 0: homeport.replica.Reply.Verdict
+	(*Roster)(nil),        // 1: homeport.replica.Roster
+	(*Applied)(nil),       // 2: homeport.replica.Applied
+	(*Head)(nil),          // 3: homeport.replica.Head
+	(*Era)(nil),           // 4: homeport.replica.Era
+	(*Report)(nil),        // 5: homeport.replica.Report
+	(*Pulse)(nil),         // 6: homeport.replica.Pulse
+	(*Standing)(nil),      // 7: homeport.replica.Standing
+	(*Handicap)(nil),      // 8: homeport.replica.Handicap
+	(*RollCall)(nil),      // 9: homeport.replica.RollCall
+	(*RollAnswer)(nil),    // 10: homeport.replica.RollAnswer
+	(*Transfer)(nil),      // 11: homeport.replica.Transfer
+	(*Offer)(nil),         // 12: homeport.replica.Offer
+	(*Chunk)(nil),         // 13: homeport.replica.Chunk
+	(*Reply)(nil),         // 14: homeport.replica.Reply
+	(*RepairRequest)(nil), // 15: homeport.replica.RepairRequest
+	(*Wanted)(nil),        // 16: homeport.replica.Wanted
+	(*RepairReply)(nil),   // 17: homeport.replica.RepairReply
+	(*GapRequest)(nil),    // 18: homeport.replica.GapRequest
+	(*GapReply)(nil),      // 19: homeport.replica.GapReply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
@@ -1390,12 +1763,14 @@ var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	14, // 9: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
 	4,  // 10: homeport.replica.Offer.era:type_name -> homeport.replica.Era
 	2,  // 11: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	0,  // 12: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 12: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	0,  // 13: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	16, // 14: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -1414,7 +1789,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,63 @@
+package keyspace
+
+import (
+	"iter"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
+)
+
+// Damage lists what reads of the saved keys have failed on. It does not block.
+func (s *Space) Damage() []*engine.Damage { return s.saved.Damage() }
+
+// Repair is the engine's. It changes no key, so the layers need not know of it. It blocks.
+func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
+	return s.saved.Repair(damage, values)
+}
+
+// Versions yields every value of a key that the space still has, overwritten or not, and committed or not. It blocks.
+func (s *Space) Versions(key []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var values [][]byte
+		s.mu.Lock()
+		for _, l := range s.layers {
+			if k, _ := l.find(key); k != 0 {
+				for v := l.keys.link(k); v != 0; v = l.values.link(v) {
+					values = append(values, l.values.bytes(v))
+				}
+			}
+		}
+		s.mu.Unlock()
+		saved, _ := s.saved.Get(key, nil) // what cannot be read is not had
+		for _, value := range append(values, saved) {
+			if value != nil && !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// Rewind drops all that was written since the last Seal, committed or not. It is the writer's to call.
+func (s *Space) Rewind() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uncount(s.open())
+	s.follow(0)
+	s.layers = slices.Delete(s.layers, len(s.layers)-2, len(s.layers)-1)
+}
+
+// ScanPastDamage is Scan, except that a damaged value does not end it: that is visited as its damage, with no value.
+// It sees one moment only if the reader is a Snapshot.
+func ScanPastDamage(r Reader, start, end []byte, visit func(key, value []byte, damage *engine.Damage) bool) error {
+	for {
+		err := r.Scan(start, end, func(key, value []byte) bool { return visit(key, value, nil) })
+		damage := engine.DamagedValue(err)
+		if damage == nil {
+			return err
+		}
+		if !visit(damage.Key, nil, damage) {
+			return nil
+		}
+		start = append(slices.Clip(damage.Key), 0)
+	}
+}

@@ -1,0 +1,305 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+func (n *node) mount() vfs.FS {
+	return errorfs.Wrap(n.fileSystem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && n.unreadable != nil && n.unreadable(op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+// spoil flips a bit wherever the files of a folder hold a text, and reports whether any does.
+func (n *node) spoil(folder, text string) (found bool) {
+	names, _ := n.disk.List("/data/" + folder)
+	for _, name := range names {
+		data, _ := n.disk.UnsafeGetFileDataBuffer("/data/" + folder + "/" + name)
+		for i := range data {
+			// A value begins with its number, and 12 must not be found in 112.
+			if bytes.HasPrefix(data[i:], []byte(text)) && (i == 0 || data[i-1] < '0' || data[i-1] > '9') {
+				data[i+len(text)-1] ^= 0x40
+				found = true
+			}
+		}
+	}
+	return found
+}
+
+// checkpoint has every replica save all that it has applied.
+func (c *cluster) checkpoint() {
+	c.settle()
+	for _, n := range c.nodes {
+		for _, g := range n.host.sorted {
+			n.m.Post(func() { n.host.save(g) })
+		}
+	}
+	c.Run(time.Second)
+}
+
+// large returns the places of a group's values that are too large to lie in the index.
+func (c *cluster) large(id GroupID) (places []int) {
+	for place, value := range c.history[id] {
+		if len(value) > 100 {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+func (c *cluster) spoilValue(n *node, folder string, id GroupID, place int) {
+	c.t.Helper()
+	if !n.spoil(folder, c.history[id][place]) {
+		c.t.Fatalf("%s has no value %d in %s", n.name, place, folder)
+	}
+}
+
+// mended waits until every replica can read all its values, and checks them.
+func (c *cluster) mended() {
+	c.t.Helper()
+	c.await("all damage to be repaired", time.Minute, func() bool {
+		c.Run(100 * time.Millisecond)
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool {
+			return n.host == nil || slices.ContainsFunc(n.host.sorted, func(g *Group) bool {
+				_, err := n.lists[g.id].read()
+				return err != nil || len(g.keys.Damage()) > 0
+			})
+		})
+	})
+	c.settle()
+}
+
+// stored returns a cluster whose values are in the store, and no longer in the log.
+func stored(t *testing.T, groups int) *cluster {
+	c := running(t, 3, groups)
+	c.write(200)
+	c.checkpoint()
+	return c
+}
+
+func TestThreeReplicasThatAreDamagedInDifferentValuesMendEachOther(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		c := stored(t, 1)
+		for i, n := range c.nodes {
+			c.spoilValue(n, storeFolder, 0, c.large(0)[i])
+		}
+		if restart { // each then fails to load, so there is no leader
+			c.powerCycle(func() {})
+		}
+		c.mended()
+		c.write(1)
+	}
+}
+
+func TestAReplicaThatCannotApplyHoldsOnlyItsOwnGroup(t *testing.T) {
+	c := stored(t, 2)
+	c.rereads = true
+	for _, n := range c.nodes {
+		n.unreadable = func(path string) bool { return strings.Contains(path, "/1-") }
+	}
+	c.await("every replica to be held", time.Minute, func() bool {
+		if l := c.leader(1); l != nil {
+			_ = l.propose()
+		}
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.lists[1].group.held == nil })
+	})
+	both := c.placements
+	c.placements = both[:1]
+	c.write(300) // for which the log is cut back several times
+	c.placements = both
+	for _, n := range c.nodes {
+		n.unreadable = nil
+	}
+	c.mended()
+	c.powerCycle(func() {})
+	c.mended()
+}
+
+func TestAnIndexThatIsDamagedOnEveryNodeCostsNothing(t *testing.T) {
+	for name, spoiled := range map[string]func(group int, path string) bool{
+		"a manifest":     func(group int, path string) bool { return strings.HasSuffix(path, fmt.Sprint("MANIFEST-", group)) },
+		"both manifests": func(group int, path string) bool { return strings.Contains(path, fmt.Sprint("MANIFEST-", group)) },
+		"every segment":  func(group int, path string) bool { return strings.Contains(path, fmt.Sprintf("/%d-", group)) },
+		"all but mirrors": func(g int, p string) bool {
+			return strings.Contains(p, fmt.Sprintf("/%d-", g)) && strings.HasSuffix(p, ".seg")
+		},
+		"one manifest each": func(_ int, path string) bool {
+			return strings.HasSuffix(path, ".mirror") && strings.Contains(path, "MANIFEST")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stored(t, 3)
+			c.powerCycle(func() {
+				for group, n := range c.nodes {
+					for _, path := range n.files(t, storeFolder, "") {
+						if spoiled(group, path) {
+							clear(n.file(t, path))
+						}
+					}
+				}
+			})
+			c.mended()
+			c.write(1)
+		})
+	}
+}
+
+func TestThreeLogsThatAreDamagedInDifferentEntriesMendEachOther(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newCluster(t, seed, 3, 1)
+		c.start(c.nodes...)
+		c.checkpoint()
+		for len(c.large(0)) < 5 {
+			c.write(1)
+		}
+		c.settle()
+		c.powerCycle(func() {
+			for i, n := range c.nodes {
+				c.spoilValue(n, logFolder, 0, c.large(0)[(i+int(seed))%3])
+			}
+		})
+		c.mended()
+		c.powerCycle(func() {}) // the damage is still on the disks
+		c.mended()
+	}
+}
+
+// The log has entries 2 and 3 of term 1, then loses the record by which term 2 replaced the third, and has the fourth.
+func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
+	fs := vfs.NewMem()
+	s, _ := openTestLog(t, fs)
+	write := func(term, index uint64) location { return s.writeEntry(1, entryAt(term, index)) }
+	for index := range uint64(3) {
+		write(1, index+1)
+	}
+	lost := write(2, 3)
+	write(2, 4)
+	l := newRaftLog(1, s)
+	l.head.Term, l.head.Commit = 2, 4
+	l.saveHead()
+	syncTestLog(t, s)
+	data, _ := fs.UnsafeGetFileDataBuffer(s.path(lost.segment))
+	data[lost.offset] ^= 1
+
+	_, logs := openTestLog(t, fs)
+	l = logs[1]
+	if l.alignWith(&replicapb.Applied{}); l.last() != (position{1, 3}) || l.head.Commit >= 3 || !l.hasGap() {
+		t.Fatalf("the log ends at %v, is committed to %d, and has a gap: %v", l.last(), l.head.Commit, l.hasGap())
+	}
+}
+
+func entryAt(term, index uint64) *raftpb.Entry { return &raftpb.Entry{Term: &term, Index: &index} }
+
+// skim returns what a replica can read, with "" for a value that is damaged.
+func (l *list) skim() (values []string, err error) {
+	id := l.group.id
+	err = keyspace.ScanPastDamage(l.group.keys, id.Prefix(), id.prefixEnd(), func(_, value []byte, _ *engine.Damage) bool {
+		values = append(values, string(value))
+		return true
+	})
+	return values, err
+}
+
+func valuesOf(t *testing.T, l *list) []string {
+	values, err := l.skim()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return values
+}
+
+// c is behind, and has the only sound copy of one value. Its leader has lost that and another, which c never had.
+func TestASnapshotCarriesDamageAndTakesNothingSoundAway(t *testing.T) {
+	c := stored(t, 1)
+	a, b, behind := c.node("a"), c.node("b"), c.node("c")
+	c.tolerant = true
+	had := len(c.history[0])
+	c.isolate(behind)
+	c.write(300)
+	large := c.large(0)
+	kept, lost := large[0], large[slices.IndexFunc(large, func(place int) bool { return place > had })]
+	for _, n := range []*node{a, b} {
+		c.spoilValue(n, storeFolder, 0, kept)
+		c.spoilValue(n, storeFolder, 0, lost)
+	}
+	behind.host.m.Handle(machine.TopicRepair, func(machine.Sender, []byte) {}) // so that only the snapshot can save it
+	c.heal()
+	c.await("the snapshot", time.Minute, func() bool { return behind.lists[0].length == len(c.history[0]) })
+	want := slices.Clone(c.history[0])
+	if want[lost] = ""; !slices.Equal(valuesOf(t, behind.lists[0]), want) {
+		t.Fatal("the snapshot cost more than the one value that nobody has")
+	}
+
+	c.kill(behind)
+	c.start(behind)
+	c.await("the start to find the damage again", 5*time.Second, func() bool { return len(behind.lists[0].group.keys.Damage()) == 1 })
+	c.write(100)
+	c.Run(time.Minute)
+	for _, n := range c.nodes {
+		if got := valuesOf(t, n.lists[0]); !n.host.Ready() || !slices.Equal(got[:len(want)], want) {
+			t.Fatalf("one value that nobody has cost %s more than itself\n%s", n.name, c)
+		}
+	}
+}
+
+func TestRandomDamage(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.rereads = true
+			s.rage(s.crash, s.crashAll, s.pause, s.partition, s.slowDown, s.spoilValues, s.spoilValues, s.spoilEntry, s.failReads)
+		})
+	}
+}
+
+// spoilValues damages some values on a node. Each value has one node on which it is never damaged.
+func (s *storm) spoilValues(n *node) { s.spoilSome(n, storeFolder, 10, 1000) }
+
+func (s *storm) spoilEntry(n *node) { s.spoilSome(n, logFolder, 1, 20) }
+
+func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
+	id := GroupID(s.Rand.IntN(len(s.placements)))
+	large := s.large(id)
+	large = large[max(0, len(large)-ofTheLast):]
+	for range min(count, len(large)) {
+		if place := large[s.Rand.IntN(len(large))]; n.name != s.placements[id][place%3] && (folder == storeFolder || s.soleInLog(id, place)) {
+			n.spoil(folder, s.history[id][place])
+		}
+	}
+}
+
+// soleInLog reports whether this is the first time that an entry near a value is damaged. An entry may hold several
+// values, and may be on only two nodes.
+func (s *storm) soleInLog(id GroupID, place int) bool {
+	near := func(other [2]int) bool { return other[0] == int(id) && max(place-other[1], other[1]-place) < 8 }
+	if slices.ContainsFunc(s.spoiledEntries, near) {
+		return false
+	}
+	s.spoiledEntries = append(s.spoiledEntries, [2]int{int(id), place})
+	return true
+}
+
+// failReads has all of a node's store be unreadable for a while.
+func (s *storm) failReads(n *node) {
+	n.unreadable = func(path string) bool { return strings.Contains(path, ".seg") && n.host != nil }
+	s.later(func() { n.unreadable = nil })
+}

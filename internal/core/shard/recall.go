@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica"
+)
+
+// Recall yields what another replica, of either region, may have stored under a key and in so many bytes. It is
+// replica.Config.Recall, and blocks. It may yield anything, since the caller goes by the checksum.
+//
+// Most values are the same in all six replicas, but the regions may keep them in different banks. And each replica
+// cuts a series into runs of its own, so a run has to be put together again from its items.
+func Recall(id replica.GroupID, store keyspace.Reader, key []byte, size int) iter.Seq[[]byte] {
+	first := keys{prefix: id.Prefix()}
+	return func(yield func([]byte) bool) {
+		if len(key) <= len(first.prefix) {
+			return
+		}
+		portable := first.portable(key)
+		isRun := len(portable) == 1+8 && slices.Contains([]table{tableEastLog, tableWestLog, tableUndo}, table(portable[0]))
+		for _, bank := range []keys{first, first.otherBank()} {
+			src := &source{keys: bank, from: store}
+			if isRun && !yield(src.rebuildRun(bank.start(table(portable[0]), 0), offsetOf(key), size)) ||
+				!isRun && !yield(src.get(bank.local(portable))) {
+				return
+			}
+		}
+	}
+}
+
+// rebuildRun returns a run of a series' items that ends at an offset and has at least so many bytes, or nil.
+func (s *source) rebuildRun(in series, last uint64, size int) []byte {
+	var pieces [][]byte
+	for c, offset := (cursor{series: in}), last; size > 0; offset-- {
+		item := s.itemAt(&c, offset)
+		if item == nil {
+			return nil
+		}
+		length := binary.AppendUvarint(nil, uint64(len(item)))
+		pieces, size = append(pieces, item, length), size-len(length)-len(item)
+	}
+	slices.Reverse(pieces)
+	return bytes.Join(pieces, nil)
+}
