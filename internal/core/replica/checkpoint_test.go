@@ -56,7 +56,8 @@ func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
 		t.Fatalf("it should be heard from, and follow the log without applying it\n%s", c)
 	}
 	slow.syncTime = 0
-	c.Run(time.Hour)
+	began := slow.m.Now() // its work was put off by its own clock, which may lose 36 s in an hour
+	c.RunUntil(2*time.Hour, func() bool { return slow.m.Now().Sub(began) >= time.Hour })
 	c.settle()
 }
 
