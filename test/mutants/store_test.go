@@ -6,7 +6,7 @@ var storeFaults = catcher{"internal/core/engine/segments", "TestFaults"}
 var storeMutants = []mutant{
 	{
 		"store: name a segment before its bytes are synced",
-		[]edit{{"engine/segments/stream.go", "err = s.file.SyncData()", "err = nil"}},
+		[]edit{{"engine/segments/stream.go", "err = file.SyncData()", "_ = file"}},
 		storeFaults,
 	},
 	{
@@ -21,7 +21,7 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: delete segments before the switch of manifests is synced",
-		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, fs.PathDir(path))", "return nil"}},
+		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, fs.PathDir(paths[0]))", "return nil"}},
 		storeFaults,
 	},
 	{
@@ -46,27 +46,27 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: ignore a short write to a segment",
-		[]edit{{"engine/segments/stream.go", "_, err := s.file.Write(s.buffer)", "_, _ = s.file.Write(s.buffer)\n\tvar err error"}},
+		[]edit{{"engine/segments/stream.go", "_, err := file.Write(stride)", "_, _ = file.Write(stride)\n\tvar err error"}},
 		storeFaults,
 	},
 	{
-		"store: take a segment that cannot be opened for a lost one",
-		[]edit{{"engine/segments/manifest.go", "s.openSegment(number); errors.Is(err, fs.ErrNotExist)", "s.openSegment(number); err != nil"}},
+		"store: forget a segment that cannot be opened",
+		[]edit{{"engine/segments/manifest.go", "seg.file = unopened{s.store.fs, s.segmentPath(number)}", "seg.file = nil"}},
 		storeFaults,
 	},
 	{
 		"store: answer from a segment without its checksum",
-		[]edit{{"engine/segments/segment.go", "!= binary.LittleEndian.Uint32(stored[at.size:]) {", "!= binary.LittleEndian.Uint32(stored[at.size:]) && false {"}},
+		[]edit{{"engine/segments/segment.go", "if !at.holds(buffer) {", "if false {"}},
 		storeFaults,
 	},
 	{
 		"store: believe a manifest without its checksum",
-		[]edit{{"engine/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:]) {", "!= binary.LittleEndian.Uint32(b[end:]) && false {"}},
+		[]edit{{"engine/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:])) {", "!= binary.LittleEndian.Uint32(b[end:]) && false) {"}},
 		catcher{"internal/core/engine/segments", "TestDamageToAnyByteOfAManifestIsNoticed"},
 	},
 	{
 		"store: compact a damaged value away",
-		[]edit{{"engine/segments/compact.go", "st.victims.read(st.from, at)\n\tst.check(err)", "st.victims.read(st.from, at)\n\t_ = err"}},
+		[]edit{{"engine/segments/compact.go", "if !st.readable(err) {", "if _ = err; false {"}},
 		storeFaults,
 	},
 	{

@@ -37,7 +37,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a full disk for a damaged one",
-		[]edit{{"replica/erase.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
+		[]edit{{"replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
 		catcher{"internal/core/replica", "TestAFullDiskLosesNothing"},
 	},
 	{
@@ -47,7 +47,7 @@ var mutants = []mutant{
 	},
 	{
 		"cut the Raft log back without a checkpoint",
-		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.index {", "if false {"}},
+		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.applied.Index {", "if false {"}, {"replica/retire.go", "g.log.carryForward(through, g.saved)", ""}},
 		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
 	},
 	{
@@ -197,7 +197,7 @@ var mutants = []mutant{
 	},
 	{
 		"give up a replica for room before its replacement has been read",
-		[]edit{{"replica/snapshot_receive.go", "case chunk.Last:\n\t\tg.endRehearsal", "case true:\n\t\tg.endRehearsal"}},
+		[]edit{{"replica/snapshot_room.go", "case chunk.Last:", "case true:"}},
 		catcher{"internal/core/replica", "TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole"},
 	},
 	{
