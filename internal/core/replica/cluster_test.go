@@ -57,6 +57,8 @@ type node struct {
 	diskBytes uint64
 	// watermark is the machine's memory, which a power loss clears.
 	watermark [WatermarkBytes]byte
+	// logSyncError, if set, is the end of every sync of its log.
+	logSyncError error
 	// unreadable, if set, says which of its files fail every read.
 	unreadable func(path string) bool
 }

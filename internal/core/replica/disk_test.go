@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -126,13 +125,7 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	c := running(t, 1, 1)
 	a := c.node("a")
 	failure := errors.New("the disk is on fire")
-	segment := a.host.logs.segments[len(a.host.logs.segments)-1]
-	segment.file = errorfs.WrapFile(segment.file, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData {
-			return failure
-		}
-		return nil
-	}))
+	a.logSyncError = failure
 	before := c.acknowledged[0]
 	if err := a.lists[0].propose(); err != nil {
 		t.Fatal(err)

@@ -24,6 +24,9 @@ func (n *node) mount() vfs.FS {
 		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && n.unreadable != nil && n.unreadable(op.Path) {
 			return syscall.EIO
 		}
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			return n.logSyncError
+		}
 		return nil
 	}))
 }
