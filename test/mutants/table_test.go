@@ -101,6 +101,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},
 	},
 	{
+		"ignore a misspelt Homeport-Durability",
+		[]edit{{"../node/api/rest/input.go", `in.refuse(validate.Headers(r.Header, takes("header")))`, ""}},
+		catcher{"internal/node/api", "TestEveryRouteRefusesWhatItWouldIgnore"},
+	},
+	{
 		"leave a stranded creation out of the ledger",
 		[]edit{{"shard/ledger.go", "return c.addItem(in, p, e)", ""}},
 		simulator,
