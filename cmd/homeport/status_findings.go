@@ -23,13 +23,16 @@ type finding struct {
 	applies func(r, other *status) bool
 }
 
-// findings has the gravest first, and a cause before what follows from it. Those after the third
+// findings has the gravest first, and a cause before what follows from it. Those after "does not answer"
 // are reached only if every region answered.
 var findings = []finding{
-	{"region-died", "%s has taken over from %s, which has not come back.",
-		func(r, other *status) bool {
-			return other == nil && r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
-		}},
+	{"needs-a-human", "%[1]s has restarted with a node missing. Start that node, or vouch for the other disks.",
+		func(r, _ *status) bool { return hasAlarm(r, "replicas that restarted wait for ") }},
+	{"disk-lost", "%s has taken over, but has shards that %s was re-seeding. Bring %[2]s back, or vouch for the disks.",
+		func(r, other *status) bool { return survives(r, other) && r.State == "rejoining" }},
+	{"needs-a-human", "%s has taken over from %s, but is fenced. If that lasts, vouch for the region.",
+		func(r, other *status) bool { return survives(r, other) && r.State == "fenced" && r.ShardsSilent == 0 }},
+	{"region-died", "%s has taken over from %s, which has not come back.", survives},
 	{"disk-lost", "%s does not answer here, but %s still hears it. Do not fail over; check the addresses in the cluster's file.",
 		func(r, other *status) bool { return r == nil && other.GetLink().GetUp() }},
 	{"region-died", "%[1]s does not answer.",
@@ -41,7 +44,7 @@ var findings = []finding{
 	{"region-back", "%[1]s is rejoining; it needs only time.",
 		func(r, _ *status) bool { return r.State == "rejoining" }},
 	{"disk-filling", "%[1]s has a full disk, and refuses some writes.",
-		func(r, _ *status) bool { return diskFull(r) }},
+		func(r, _ *status) bool { return hasAlarm(r, "the disk of ") }},
 	{"tenants-in-transit", "%s lost %s in the middle of a move, and some tenants may have no writer.",
 		func(r, _ *status) bool { return r.TenantsInTransit > 0 }},
 	{"link-cut", "%s cannot reach %s. If both serve, do not fail over.",
@@ -78,8 +81,13 @@ func halted(r *status) bool {
 	return slices.ContainsFunc(r.Shards, func(s *pb.ShardStatus) bool { return s.State == "halted" })
 }
 
-func diskFull(r *status) bool {
-	return slices.ContainsFunc(r.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "the disk of ") })
+// survives reports whether a region has taken over from one that answers nobody.
+func survives(r, other *status) bool {
+	return other == nil && r.GetDeposed().Valid() && r.Deposed != r.Region && !r.GetLink().GetUp()
+}
+
+func hasAlarm(r *status, beginning string) bool {
+	return slices.ContainsFunc(r.GetAlarms(), func(alarm string) bool { return strings.HasPrefix(alarm, beginning) })
 }
 
 // first returns the first of these that applies to either region, if any does.

@@ -25,6 +25,18 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 			takenOver(east, west)
 			east.ShardsSilent, east.NodesSilent = 12, []string{"east-2"}
 		}},
+		{"only the directory waits for an absent node", "needs-a-human", false, func(east, west *status) {
+			east.State, west.State, east.NodesSilent = "fenced", "fenced", []string{"east-2"}
+			east.Alarms = []string{"replicas that restarted wait for east-2, which may have writes that they lack."}
+		}},
+		{"east died while it re-seeded west", "disk-lost", false, func(east, west *status) {
+			east.Reset()
+			west.State, west.Deposed, west.Link.Up = "rejoining", pb.East, false
+		}},
+		{"west has taken over, and then lost power", "needs-a-human", false, func(east, west *status) {
+			east.Reset()
+			west.State, west.Deposed, west.Link.Up = "fenced", pb.East, false
+		}},
 		{"east is back, behind a cut", "region-back", false, func(east, west *status) {
 			takenOver(east, west)
 			east.Link.Up, west.Link.Up = false, false

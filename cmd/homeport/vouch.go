@@ -20,8 +20,8 @@ func vouchCommand() *cobra.Command {
 		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
 
   region   it restarted as a whole, or lost its lease, and cannot reach the other region
-  disks    shards restarted with one of their three copies missing for good, or were being re-seeded
-           by a region that is gone for good`,
+  disks    machines rebooted while one of a shard's three is missing for good, or shards were being
+           re-seeded by a region that is gone for good`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
 		ValidArgs: []string{"region", "disks"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),

@@ -126,6 +126,8 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
+	raise(shards["reseeding"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
+		"only %s can finish those re-seeds; if it is gone for good, see `homeport vouch disks --region %s`", other, here)
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
