@@ -46,7 +46,7 @@ giving no vote in the adopted term, and waiting for a voter whose promotion is o
 
 ## Limits
 
-- With one voter gone for good, a second that restarts waits for `vouch`, even if its disk is fine.
+- With one voter gone for good, a second that restarts waits for `vouch`, even if its disk is fine. [Since narrowed](what-needs-a-human.md) to a reboot.
 - After two disks are lost at once, an entry of an older term that the survivor held uncommitted is
   applied before the `Restart`, at a position that a lost write may have had.
 - Placements of more than three voters would need all of them up for any one to restart.
