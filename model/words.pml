@@ -1,11 +1,13 @@
-// An operator's word, always true, in a cluster whose witness may not hear of it. Regions freeze and
-// thaw, take over with the vote or on a word, and are vouched for.
+// An operator's word, always true, which the witness records unless it was stopped. Regions freeze and thaw, take
+// over with the vote or on a word, and are vouched for. A restart on disks that are proved current is a freeze.
 //
 // Promise: no region holds a lease, or takes over with the vote, under a reign that the other has taken over
 // from, and two rivals never hold leases at once.
-// A word is true if the other region stays down until the survivor's wait has ended.
+// A word is true if the other region stays down until the survivor's wait has ended. The witness counts as stopped if
+// it has restarted since that region went down. One that is dead is the same as a new life that has yet to hear anything.
 //
-// votes.pml has the vote in detail; here it is cast and acted on in one step. The code is in internal/core/lease.
+// votes.pml has attempts, late asks and old disks, and lives.pml has overlapping lives. The code is in internal/core/lease
+// and internal/core/witness.
 
 #include "rules.h"
 
@@ -13,15 +15,18 @@
 
 mtype:rule = {
 	unbroken,        // a region extends only a presence that has not run out
-	witness_lease,   // an absent region takes no lease from the witness
-	own_lease,       // nor does it grant its own, even with the vote
-	no_accusation,   // nor does it ask for the vote
+	own_lease,       // an absent region does not grant its own lease, even with the vote
+	absent_vote,     // nor does it take over with a vote that it had before
+	recorded,        // a word needs the witness's vote, unless the witness was stopped
+	neither,         // the witness grants nothing against a vote, even to a region that has one too
+	new_life,        // nor until both regions have registered its life
+	granting_vote,   // a vote stands in for a word only if it came with a grant
 	ruler_concedes,  // a ruler does not concede
-	dated,           // the witness passes a concession on with its age
 	vouch_ruler,     // a vouch stands in for the witness only at a ruler
 	deposed_skips,   // a region that knows that it is deposed leaves a term out too
 	absent_skips,    // an absent region leaves out more terms than one whose lease has only lapsed
-	linger           // a deposed region concedes only once its leases have run out
+	linger,          // a deposed region concedes only once its leases have run out
+	witness_linger   // and until then the witness grants nothing to its rival
 }
 
 // A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
@@ -29,6 +34,9 @@ mtype:rule = {
 #define Term(reign)        ((reign) / 4)
 #define Rules(reign, r)    ((reign) % 4 == (1 - (r)) * 2)
 #define FIRST              (Reign(1, WEST) + 1)
+
+mtype:vote = { bare, granting } // a vote that came with a grant, or without one
+mtype:life = { unread, read, registered }
 
 typedef Region {
 	byte reign = FIRST;
@@ -39,11 +47,15 @@ typedef Region {
 	bool wasAbsent;      // when it last took over on a word
 	byte over;           // the latest reign under which its shards took over
 	byte leased = FIRST; // the reign under which some node holds a lease, or 0
-	bool accountedFor;   // the witness has a concession to pass on to it
+	mtype:vote vote;     // what it has heard from the witness, and has neither used nor given up
+	bool outlived;       // the witness has restarted since it went down
 }
 
+typedef Side { mtype:life life = registered; bool held, lingers }
+
 Region region[2];
-byte heard = FIRST; bool held[2]; // the witness: the best reign, and its vote
+byte heard = FIRST; Side side[2]; // the witness: the best reign, and what it knows of each region
+bool restarted;
 bool tied;                        // the earlier of two rivals had been down too, and the later does not outrank it
 
 #define me        region[_pid]
@@ -54,10 +66,18 @@ bool tied;                        // the earlier of two rivals had been down too
 #define Missed    (!me.present && Keeps(absent_skips) -> 3 : (Rules(me.reign, 1 - _pid) -> Keeps(deposed_skips) : me.leased == 0))
 #define MayLease  (!me.down && !Rules(me.reign, 1 - _pid))
 
-#define report() heard = Max(heard, me.reign); held[_pid] = Ruling
+#define mine      side[_pid]
+#define theirs    side[1 - _pid]
+#define Active    (mine.life == registered && theirs.life == registered)
+#define Grants    (MayLease && Needs(new_life, Active) && me.reign >= heard && \
+	(!theirs.held || mine.held && !Keeps(neither)) && Needs(witness_linger, !theirs.lingers))
+
+#define report() heard = Max(heard, me.reign); mine.held = Ruling || mine.held && me.vote != 0; mine.lingers = Lingers(me, _pid)
+#define grant()  me.leased = me.reign; me.present = true
+#define lapse(r) region[r].leased = 0; side[r].lingers = false
 #define adopt(r) \
 	if \
-	:: r > me.reign -> me.reign = r; me.voted = false; me.alone = false; me.waitingOut = false; me.onWord = false \
+	:: r > me.reign -> me.reign = r; me.vote = 0; me.voted = false; me.alone = false; me.waitingOut = false; me.onWord = false \
 	:: else \
 	fi
 
@@ -77,40 +97,46 @@ active [2] proctype directory() {
 	}
 	:: d_step {
 		!me.down ->
-		report(); other.accountedFor = other.accountedFor || Concedes(me, _pid);
+		mine.life = (mine.life == unread -> read : (theirs.life == unread -> mine.life : registered));
+		me.vote = (mine.life == registered && !mine.held -> 0 : me.vote);
+		report();
 		printf("the witness hears from %d\n", _pid)
 	}
-	:: d_step {
-		!me.down ->
-		adopt(heard); me.present = me.present || me.accountedFor;
-		printf("%d hears the witness\n", _pid)
-	}
+	:: d_step { !me.down -> adopt(heard); printf("%d hears the witness\n", _pid) }
 
 	// Leases.
-	:: d_step { me.leased != 0 -> me.leased = 0; printf("%d's lease lapses\n", _pid) }
-	:: d_step {
-		MayLease && Needs(witness_lease, me.present) && !held[1 - _pid] && me.reign >= heard ->
-		report(); me.leased = me.reign;
-		printf("the witness grants to %d\n", _pid)
-	}
+	:: d_step { me.leased != 0 -> lapse(_pid); printf("%d's lease lapses\n", _pid) }
+	:: d_step { Grants -> report(); grant(); printf("the witness grants to %d\n", _pid) }
 	:: d_step {
 		MayLease && Needs(own_lease, me.present) && (me.voted || me.alone) ->
 		me.leased = me.reign;
 		printf("%d grants to itself\n", _pid)
 	}
 
-	// Reigns.
+	// Votes.
 	:: d_step {
-		!me.down && Needs(no_accusation, me.present) && !Ruling && !held[1 - _pid] && me.reign >= heard &&
-		!Rules(me.reign, 1 - _pid) && Term(me.reign) < TERMS ->
-		printf("%d begins term %d with the vote\n", _pid, Term(me.reign) + 1);
-		assert(tied || me.reign >= other.over);
-		me.reign = Reign(Term(me.reign) + 1, _pid); me.voted = true; me.waitingOut = true; held[_pid] = true
+		Grants && Active ->
+		report(); grant(); mine.held = true; me.vote = (Ruling -> 0 : granting); me.voted = Ruling; me.alone = false;
+		printf("the witness grants to %d, and votes for it\n", _pid)
 	}
 	:: d_step {
-		!me.down && other.down && !Ruling && Term(me.reign) < TERMS ->
+		!me.down && other.down && !Ruling && Active && me.reign >= heard && !Grants ->
+		report(); mine.held = true; me.vote = bare;
+		printf("the witness records %d's word\n", _pid)
+	}
+	:: d_step { !me.down && me.vote != 0 -> me.vote = 0; printf("%d gives its vote up\n", _pid) }
+
+	// Reigns.
+	:: d_step {
+		!me.down && me.vote != 0 && Needs(granting_vote, me.vote == granting) && Needs(absent_vote, me.present) && Term(me.reign) < TERMS ->
+		printf("%d begins term %d with the vote\n", _pid, Term(me.reign) + 1);
+		assert(tied || me.reign >= other.over);
+		me.reign = Reign(Term(me.reign) + 1, _pid); me.voted = true; me.waitingOut = true; me.vote = 0
+	}
+	:: d_step {
+		!me.down && other.down && !Ruling && Needs(recorded, me.vote != 0 || other.outlived) && Term(me.reign) < TERMS ->
 		me.reign = Reign(Term(me.reign) + 1 + Missed, _pid); me.wasAbsent = !me.present;
-		me.alone = true; me.present = true; me.waitingOut = true; me.onWord = true;
+		me.alone = true; me.present = true; me.waitingOut = true; me.onWord = true; me.vote = 0;
 		tied = tied || other.reign > me.reign && other.wasAbsent;
 		printf("%d is told that the other is down, and begins term %d\n", _pid, Term(me.reign))
 	}
@@ -118,9 +144,11 @@ active [2] proctype directory() {
 		!me.down && me.waitingOut ->
 		me.waitingOut = false;
 		// A vote stops the witness's grants, but not those of a region that grants to itself.
-		other.leased = (me.onWord || !other.alone -> 0 : other.leased);
+		if
+		:: me.onWord || !other.alone && !other.voted -> lapse(1 - _pid)
+		:: else
+		fi;
 		other.present = other.present && !me.onWord;
-		other.accountedFor = other.accountedFor && Needs(dated, !me.onWord);
 		me.onWord = false;
 		printf("%d's wait ends\n", _pid)
 	}
@@ -139,7 +167,13 @@ active [2] proctype directory() {
 
 	// Faults. A region that died is one that froze.
 	:: d_step { !me.down && !me.onWord -> me.down = true; printf("%d freezes\n", _pid) }
-	:: d_step { me.down && !other.onWord -> me.down = false; printf("%d resumes\n", _pid) }
+	:: d_step { me.down && !other.onWord -> me.down = false; me.outlived = false; printf("%d resumes\n", _pid) }
+	:: d_step {
+		!restarted && other.down ->
+		restarted = true; other.outlived = true; me.outlived = me.down; heard = FIRST;
+		mine.life = unread; mine.held = false; mine.lingers = false; theirs.life = unread; theirs.held = false; theirs.lingers = false;
+		printf("the witness restarts\n")
+	}
 
 	:: d_step { !tied && me.leased != 0 && me.leased < other.over -> printf("%d writes\n", _pid); assert(false) }
 	:: d_step {
