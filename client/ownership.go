@@ -24,8 +24,17 @@ func (c *Client) Failback(ctx context.Context, to pb.Region) (*pb.Operation, err
 // Failover has the other region take over from one that is down. Without the witness's vote it needs
 // confirmDown, the operator's word that the region is down.
 func (c *Client) Failover(ctx context.Context, from pb.Region, confirmDown bool) (*pb.Operation, error) {
-	request := &pb.FailoverRequest{From: from, ConfirmDown: confirmDown}
-	response, err := c.order(ctx, from.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: request}})
+	return c.failover(ctx, &pb.FailoverRequest{From: from, ConfirmDown: confirmDown})
+}
+
+// FailoverWithoutWitness is [Client.Failover] for when the witness cannot record the order. It gives the operator's word
+// that the region is down, and also that the witness is dead or was restarted after the region went down.
+func (c *Client) FailoverWithoutWitness(ctx context.Context, from pb.Region) (*pb.Operation, error) {
+	return c.failover(ctx, &pb.FailoverRequest{From: from, ConfirmDown: true, WitnessStopped: true})
+}
+
+func (c *Client) failover(ctx context.Context, request *pb.FailoverRequest) (*pb.Operation, error) {
+	response, err := c.order(ctx, request.From.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: request}})
 	return response.GetOperation(), err
 }
 

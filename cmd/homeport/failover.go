@@ -21,13 +21,16 @@ stranded: undone when it returns, and kept in the ledger. If the region is alive
 which strands nothing. The command shows what is at risk, and asks first.
 
 With the witness's vote a failover is safe whatever the region is doing. Without it, only your word
-(--confirm-down) keeps both regions from writing the same tenants.`,
+(--confirm-down) keeps both regions from writing the same tenants. The witness must record that word,
+or it could renew the region's lease later. If it cannot, stop or restart it, and add --witness-stopped.`,
 		Example: "  homeport failover --from east --dry-run\n  homeport failover --from east\n  homeport failover --from east --confirm-down --yes",
 		Args:    cobra.NoArgs,
 	}
 	from := requiredRegionFlag(command, "from", "the region that is down")
 	dryRun := command.Flags().Bool("dry-run", false, "say what would happen, and change nothing")
 	confirmDown := command.Flags().Bool("confirm-down", false, "your word that it is down, and not merely cut off")
+	witnessStopped := command.Flags().Bool("witness-stopped", false,
+		"with --confirm-down, your word that the witness is dead, or was restarted after the region went down")
 	yes := yesFlag(command)
 	return remote(command, func(s *session, _ []string) error {
 		plan, err := s.client.PlanFailover(s.ctx, *from)
@@ -40,13 +43,18 @@ With the witness's vote a failover is safe whatever the region is doing. Without
 			return nil
 		}
 		s.note("%s", describePlan(plan))
-		if plan.NeedsConfirmDown && !*confirmDown {
-			return fmt.Errorf("nothing was changed. Make sure that %s is down, and not merely cut off; then add --confirm-down", from.Name())
+		if err := checkWords(plan, *confirmDown, *witnessStopped); err != nil {
+			return err
 		}
 		if err := s.confirm(*yes, "fail over "+from.Name()); err != nil {
 			return err
 		}
-		operation, err := s.client.Failover(s.ctx, *from, *confirmDown)
+		var operation *pb.Operation
+		if *witnessStopped {
+			operation, err = s.client.FailoverWithoutWitness(s.ctx, *from)
+		} else {
+			operation, err = s.client.Failover(s.ctx, *from, *confirmDown)
+		}
 		if operation, err = follow(s, from.Other(), operation, err); err != nil {
 			return err
 		}
@@ -55,6 +63,18 @@ With the witness's vote a failover is safe whatever the region is doing. Without
 			from.Other().Name(), count(plan.Tenants, "tenant"), from.Name())
 		return nil
 	})
+}
+
+// checkWords refuses a failover that needs more of the operator's word than was given.
+func checkWords(plan *pb.FailoverPlan, confirmDown, witnessStopped bool) error {
+	switch from := plan.From.Name(); {
+	case (plan.NeedsConfirmDown || witnessStopped) && !confirmDown:
+		return fmt.Errorf("nothing was changed. Make sure that %s is down, and not merely cut off; then add --confirm-down", from)
+	case plan.NeedsWitnessStopped && !witnessStopped:
+		return fmt.Errorf("nothing was changed. Make sure that the witness is dead, and not merely frozen or cut off, "+
+			"or restart it while %s is down; then add --witness-stopped", from)
+	}
+	return nil
 }
 
 // askDirectly asks the region that is to be taken over, if the survivor could not. An operator's machine

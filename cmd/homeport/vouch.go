@@ -19,7 +19,8 @@ func vouchCommand() *cobra.Command {
 		Short: "Let a waiting region or waiting shards go on, on your word",
 		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
 
-  region   it restarted as a whole, or lost its lease, and cannot reach the other region
+  region   it cannot reach the other region, and either restarted as a whole on disks that it cannot
+           prove current, or lost its lease and has no witness to renew it
   disks    machines rebooted while one of a shard's three is missing for good, or shards were being
            re-seeded by a region that is gone for good`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",

@@ -46,12 +46,12 @@ func vouchAmidAgreement(t *testing.T, step agreementStep) *cluster {
 	return c
 }
 
-// takeOverFromFrozen freezes the other region, so that the operator's word is true.
+// takeOverFromFrozen freezes the other region, so that the operator's word is true. The witness must be dead, if there is one.
 func (c *cluster) takeOverFromFrozen(survivor pb.Region, than map[string]uint64) (epochs map[string]uint64) {
 	c.Helper()
 	c.freeze(survivor.Other())
 	c.Run(3 * time.Second)
-	c.must(survivor, confirmDown(survivor.Other()))
+	c.must(survivor, confirmWitnessStoppedToo(survivor.Other()))
 	c.Run(10 * time.Second)
 	return c.demandHigherEpochs(survivor, than)
 }

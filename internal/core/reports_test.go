@@ -72,8 +72,9 @@ func TestATakeoverCountsOnlyTheTenantsThatItTook(t *testing.T) {
 	c.create("theirs", west)
 	c.isolate(east)
 	c.kill(west)
+	c.witness.Kill()
 	c.Run(10 * time.Second)
-	c.done(east, c.begin(east, confirmDown(west)), 1)
+	c.done(east, c.begin(east, confirmWitnessStoppedToo(west)), 1)
 	equal(c, "the epoch of its own tenant", c.tenant(east, "ours").Epoch, 3)
 	equal(c, "tenants taken", c.takeovers(east)[0].Tenants, 1)
 }

@@ -16,6 +16,12 @@ func confirmDown(from pb.Region) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from, ConfirmDown: true}}}
 }
 
+func confirmWitnessStoppedToo(from pb.Region) *pb.Request {
+	request := confirmDown(from)
+	request.GetFailover().WitnessStopped = true
+	return request
+}
+
 func resolve(id string, discard bool) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Discard: discard}}}
 }

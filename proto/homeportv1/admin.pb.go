@@ -2250,12 +2250,15 @@ func (x *MoveRequest) GetTenants() []string {
 }
 
 type FailoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          Region                 `protobuf:"varint,1,opt,name=from,proto3,enum=homeport.v1.Region" json:"from,omitempty"`
-	ConfirmDown   bool                   `protobuf:"varint,2,opt,name=confirm_down,json=confirmDown,proto3" json:"confirm_down,omitempty"`
-	DryRun        bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	From        Region                 `protobuf:"varint,1,opt,name=from,proto3,enum=homeport.v1.Region" json:"from,omitempty"`
+	ConfirmDown bool                   `protobuf:"varint,2,opt,name=confirm_down,json=confirmDown,proto3" json:"confirm_down,omitempty"`
+	DryRun      bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// With confirm_down, the operator's word that the witness is dead, or was restarted after that region went down.
+	// One that is only frozen or out of reach is not stopped. It is needed if the witness cannot record the order.
+	WitnessStopped bool `protobuf:"varint,4,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FailoverRequest) Reset() {
@@ -2309,6 +2312,13 @@ func (x *FailoverRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *FailoverRequest) GetWitnessStopped() bool {
+	if x != nil {
+		return x.WitnessStopped
+	}
+	return false
+}
+
 type FailoverPlan struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	From    Region                 `protobuf:"varint,1,opt,name=from,proto3,enum=homeport.v1.Region" json:"from,omitempty"`
@@ -2316,9 +2326,10 @@ type FailoverPlan struct {
 	// Writes known to exist there that have not arrived here. Unless events_counted, it is a lower bound.
 	EventsAtRisk uint64 `protobuf:"varint,3,opt,name=events_at_risk,json=eventsAtRisk,proto3" json:"events_at_risk,omitempty"`
 	// Anything written there in this many last seconds may be stranded. As with lag, 1,000,000,000 if it is unknown.
-	SecondsAtRisk    float64  `protobuf:"fixed64,4,opt,name=seconds_at_risk,json=secondsAtRisk,proto3" json:"seconds_at_risk,omitempty"`
-	NeedsConfirmDown bool     `protobuf:"varint,5,opt,name=needs_confirm_down,json=needsConfirmDown,proto3" json:"needs_confirm_down,omitempty"`
-	Warnings         []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	SecondsAtRisk       float64  `protobuf:"fixed64,4,opt,name=seconds_at_risk,json=secondsAtRisk,proto3" json:"seconds_at_risk,omitempty"`
+	NeedsConfirmDown    bool     `protobuf:"varint,5,opt,name=needs_confirm_down,json=needsConfirmDown,proto3" json:"needs_confirm_down,omitempty"`
+	NeedsWitnessStopped bool     `protobuf:"varint,20,opt,name=needs_witness_stopped,json=needsWitnessStopped,proto3" json:"needs_witness_stopped,omitempty"`
+	Warnings            []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Up to 1,000 of the tenants that would move. ListTenants by owner gives them all.
 	TenantNames []string `protobuf:"bytes,7,rep,name=tenant_names,json=tenantNames,proto3" json:"tenant_names,omitempty"`
 	// The region has just been heard, over the link or by the witness. False does not prove that it is down.
@@ -2392,6 +2403,13 @@ func (x *FailoverPlan) GetSecondsAtRisk() float64 {
 func (x *FailoverPlan) GetNeedsConfirmDown() bool {
 	if x != nil {
 		return x.NeedsConfirmDown
+	}
+	return false
+}
+
+func (x *FailoverPlan) GetNeedsWitnessStopped() bool {
+	if x != nil {
+		return x.NeedsWitnessStopped
 	}
 	return false
 }
@@ -3680,17 +3698,19 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\rledger_digest\x18\x04 \x01(\tR\fledgerDigest\"L\n" +
 	"\vMoveRequest\x12#\n" +
 	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
-	"\atenants\x18\x02 \x03(\tR\atenants\"v\n" +
+	"\atenants\x18\x02 \x03(\tR\atenants\"\x9f\x01\n" +
 	"\x0fFailoverRequest\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12!\n" +
 	"\fconfirm_down\x18\x02 \x01(\bR\vconfirmDown\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\xef\x02\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0fwitness_stopped\x18\x04 \x01(\bR\x0ewitnessStopped\"\xa3\x03\n" +
 	"\fFailoverPlan\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12$\n" +
 	"\x0eevents_at_risk\x18\x03 \x01(\x04R\feventsAtRisk\x12&\n" +
 	"\x0fseconds_at_risk\x18\x04 \x01(\x01R\rsecondsAtRisk\x12,\n" +
-	"\x12needs_confirm_down\x18\x05 \x01(\bR\x10needsConfirmDown\x12\x1a\n" +
+	"\x12needs_confirm_down\x18\x05 \x01(\bR\x10needsConfirmDown\x122\n" +
+	"\x15needs_witness_stopped\x18\x14 \x01(\bR\x13needsWitnessStopped\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12!\n" +
 	"\ftenant_names\x18\a \x03(\tR\vtenantNames\x12\x1d\n" +
 	"\n" +

@@ -670,6 +670,7 @@ func (m *FailoverRequest) CloneVT() *FailoverRequest {
 	r.From = m.From
 	r.ConfirmDown = m.ConfirmDown
 	r.DryRun = m.DryRun
+	r.WitnessStopped = m.WitnessStopped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -691,6 +692,7 @@ func (m *FailoverPlan) CloneVT() *FailoverPlan {
 	r.EventsAtRisk = m.EventsAtRisk
 	r.SecondsAtRisk = m.SecondsAtRisk
 	r.NeedsConfirmDown = m.NeedsConfirmDown
+	r.NeedsWitnessStopped = m.NeedsWitnessStopped
 	r.FromAlive = m.FromAlive
 	r.EventsCounted = m.EventsCounted
 	if rhs := m.Warnings; rhs != nil {
@@ -2995,6 +2997,16 @@ func (m *FailoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessStopped {
+		i--
+		if m.WitnessStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -3087,6 +3099,18 @@ func (m *FailoverPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.NeedsWitnessStopped {
+		i--
+		if m.NeedsWitnessStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.TenantNames) > 0 {
 		for iNdEx := len(m.TenantNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -4869,6 +4893,9 @@ func (m *FailoverRequest) SizeVT() (n int) {
 	if m.DryRun {
 		n += 2
 	}
+	if m.WitnessStopped {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4905,6 +4932,9 @@ func (m *FailoverPlan) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NeedsWitnessStopped {
+		n += 3
 	}
 	if m.FromAlive {
 		n += 3
@@ -10046,6 +10076,26 @@ func (m *FailoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WitnessStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10249,6 +10299,26 @@ func (m *FailoverPlan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TenantNames = append(m.TenantNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsWitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsWitnessStopped = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromAlive", wireType)
@@ -17478,6 +17548,26 @@ func (m *FailoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WitnessStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17689,6 +17779,26 @@ func (m *FailoverPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TenantNames = append(m.TenantNames, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsWitnessStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsWitnessStopped = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromAlive", wireType)

@@ -159,7 +159,8 @@ func TestFailoverWithALostWitnessNeedsConfirmDown(t *testing.T) {
 	last, _ := r.loseEast()
 	outlastLease()
 	r.refusal(west, failover(east), pb.Code_CODE_CONFLICT)
-	r.operate(west, confirmDown(east))
+	r.refusal(west, confirmDown(east), pb.Code_CODE_CONFLICT)
+	r.operate(west, confirmWitnessStoppedToo(east))
 	outlastLease()
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	r.finishAfter(1)
@@ -214,7 +215,13 @@ func TestTheSurvivorRestartsAsAWhole(t *testing.T) {
 	r.status(west, "has taken over in every shard", func(s *pb.StatusResponse) bool {
 		return s.ShardsSilent == 0 && !slices.ContainsFunc(s.Shards, func(shard *pb.ShardStatus) bool { return shard.Term < 2 })
 	})
-	r.kill("west")()
+	for _, stop := range []func(string) func(){r.kill, r.pause} {
+		goOn := stop("west")
+		outlastLease()
+		goOn()
+		r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
+	}
+	r.powerOff("west")()
 	// The witness confirms it only if the restart took less than a lease, which depends on the machine.
 	r.must(west, vouch("region"))
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
@@ -227,7 +234,7 @@ func TestTheSurvivorRestartsAsAWholeAtItsDecision(t *testing.T) {
 	r := start(t, local.Options{})
 	last, _ := r.loseEast()
 	r.decided(west)
-	r.kill("west")()
+	r.powerOff("west")()
 	r.must(west, vouch("region"))
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	r.finishAfter(1)
@@ -268,7 +275,7 @@ func TestWitnessRestartsAtEachStep(t *testing.T) {
 				r.state(east, "fenced")
 				outlastLease()
 				r.refusedByAll(west, r.newWrite(eastShop))
-				r.operate(west, confirmDown(east))
+				r.operate(west, confirmWitnessStoppedToo(east))
 			}
 			r.decided(west)
 			at("after the decision")

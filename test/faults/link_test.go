@@ -161,12 +161,23 @@ func TestFaultsInTheMiddleOfADrain(t *testing.T) {
 	}
 }
 
+func TestARegionWhoseProcessesRestartDuringACutGoesOn(t *testing.T) {
+	r := start(t, local.Options{ManualFailover: true})
+	r.traffic(east, west)
+	r.cut()
+	last := r.write(east, eastShop)
+	r.kill("east")()
+	r.writesAll(east, allTenants(east)...)
+	r.must(east, read(eastShop, "note", last.Token))
+	r.finishUnharmed()
+}
+
 // Where P4 and P2 collide, P2 wins.
 func TestARegionThatRestartsDuringACutWaits(t *testing.T) {
 	r := start(t, local.Options{ManualFailover: true})
 	r.cut()
 	last := r.write(east, eastShop)
-	r.kill("east")()
+	r.powerOff("east")()
 	r.state(east, "fenced")
 	outlastLease()
 	r.refusedByAll(east, r.newWrite(eastShop))

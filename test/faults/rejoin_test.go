@@ -106,6 +106,7 @@ func TestADeposedRegionTakesOverOnAnOperatorsWord(t *testing.T) {
 	last := r.write(west, westShop)
 	restartWest := r.kill("west")
 	restartEast()
+	r.powerOff("east")()
 	reconciled := r.Fault(history.FalseWord, "") // East cannot know what West did after deposing it
 	r.state(east, "fenced")
 	r.refusal(east, confirmDown(west), pb.Code_CODE_CONFLICT) // its own disks are unconfirmed

@@ -36,6 +36,12 @@ func failback(to pb.Region) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}}
 }
 
+func confirmWitnessStoppedToo(from pb.Region) *pb.Request {
+	request := confirmDown(from)
+	request.GetFailover().WitnessStopped = true
+	return request
+}
+
 func vouch(what string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
 }

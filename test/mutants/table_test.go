@@ -300,12 +300,12 @@ var mutants = []mutant{
 	},
 	{
 		"count a lease from its arrival",
-		[]edit{{"lease/keeper.go", "k.share.present(now) {\n\t\tk.share.extend(asked,", "k.share.present(now) {\n\t\tk.share.extend(now,"}},
+		[]edit{{"lease/keeper.go", "k.registered() {\n\t\tk.share.extend(asked,", "k.registered() {\n\t\tk.share.extend(now,"}},
 		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
 	},
 	{
 		"let the witness grant to the accused",
-		[]edit{{"witness/life.go", "!l.active() || other.voted ||", "!l.active() ||"}},
+		[]edit{{"witness/life.go", "return other.voted || ", "return "}},
 		catcher{"internal/core/witness", "TestOnlyALaterAttemptReleasesAVote"},
 	},
 	{
@@ -314,13 +314,53 @@ var mutants = []mutant{
 		catcher{"internal/core/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
 	},
 	{
-		"take the witness's lease after having been down",
-		[]edit{{"lease/keeper.go", " && k.registered() && k.share.present(now)", " && k.registered()"}},
+		"take over on a word that a running witness has missed",
+		[]edit{{"lease/amend.go", "k.order.word == WitnessStoppedToo && ", ""}},
 		catcher{"internal/core/lease", "TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover"},
 	},
 	{
+		"take a recorded word for an election",
+		[]edit{{"lease/amend.go", "case k.elected() && k.share.present(now) &&", "case k.hasVote() &&"}},
+		catcher{"internal/core/lease", "TestAWordIsRecordedAgainstTheRulersVote"},
+	},
+	{
+		"grant to a region that has a vote, against the other's",
+		[]edit{{"witness/life.go", "return other.voted || ", "return other.voted && !l.side(r).voted || "}},
+		catcher{"internal/core/lease", "TestAWordIsRecordedAgainstTheRulersVote"},
+	},
+	{
+		"let the witness grant while a rival's leases linger",
+		[]edit{{"witness/life.go", " || now < other.lingers", ""}},
+		catcher{"internal/core/witness", "TestItGrantsNothingWhileTheLosingRivalsLeasesLinger"},
+	},
+	{
+		"take a second restart for proof of the disks of the first",
+		[]edit{{"shard/takeover.go", " && (a.Proved || !a.Waiting)", ""}},
+		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
+	},
+	{
+		"serve from proved disks without listening for a takeover",
+		[]edit{{"shard/takeover.go", "a.Waiting = true", "a.Waiting = !a.Proved"}},
+		catcher{"internal/core", "TestARegionThatRestartsOnProvedDisksListensBeforeItServes"},
+	},
+	{
+		"take any disks for proved",
+		[]edit{{"shard/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
+		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
+	},
+	{
+		"tell a waiting directory of a vote",
+		[]edit{{"witness/life.go", "a.Confirmed = ", "a.Voted = s.voted\na.Confirmed = "}},
+		catcher{"internal/core/witness", "TestItTellsOfNoVoteThatALateAskMayRelease"},
+	},
+	{
+		"confirm a ruler on unproved disks after any time away",
+		[]edit{{"witness/life.go", " && now.Sub(max(s.asked, other.asked)) < briefAbsence", " && other != nil"}},
+		catcher{"internal/core", "TestASurvivorThatLosesPowerForLongWaitsForAVouch"},
+	},
+	{
 		"let a vouch stand in for the witness",
-		[]edit{{"lease/amend.go", "c.GetReign().Rules(k.region) && !k.witnessUp(now)", "!k.witnessUp(now)"}},
+		[]edit{{"lease/amend.go", "true, c.GetReign().Rules(k.region)", "true, true"}},
 		catcher{"internal/core/lease", "TestAVouchDoesNotStandInForAWitnessThatMayYetVote"},
 	},
 	{
@@ -590,7 +630,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve after a restart, unconfirmed",
-		[]edit{{"shard/takeover.go", "c.account.Waiting = c.account.Waiting || r.Whole", ""}},
+		[]edit{{"shard/takeover.go", "a.Waiting = true", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},
 	},
 	{

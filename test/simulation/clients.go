@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -162,20 +163,22 @@ func (c *clients) tenants(region pb.Region) (tenants []*pb.Tenant, err error) {
 }
 
 // writeEverywhere writes to every tenant, through either region.
-func (c *clients) writeEverywhere() error { return c.writeThrough(regions[:]...) }
+func (c *clients) writeEverywhere() error {
+	tenants, err := c.tenants(pb.East)
+	return cmp.Or(c.writeEach(tenants, func(*pb.Tenant) pb.Region { return pick(c.r.world.Rand, regions[:]...) }), err)
+}
 
-// writeThrough writes to every tenant, through any of those regions.
-func (c *clients) writeThrough(through ...pb.Region) error {
-	tenants, err := c.tenants(through[0])
+// writeEach writes to each tenant, through the region that is chosen for it.
+func (c *clients) writeEach(tenants []*pb.Tenant, through func(*pb.Tenant) pb.Region) error {
 	for _, tenant := range tenants {
 		c.lastWrites++
 		op := &pb.Op{Key: "last", Value: fmt.Appendf(nil, `{"last":%d}`, c.lastWrites)}
 		commit := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant.Name, Ops: []*pb.Op{op}}}}
-		if err := refusal(c.record(c.ask(pick(c.r.world.Rand, through...), commit))); err != nil {
+		if err := refusal(c.record(c.ask(through(tenant), commit))); err != nil {
 			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func refusal(call *history.Call) error {

@@ -190,8 +190,10 @@ func (r *run) leaders(region pb.Region) []*process {
 	})
 }
 
-func (r *run) allReady() error {
-	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
+func (r *run) allReady() error { return r.ready(slices.Concat(r.running(pb.East), r.running(pb.West))) }
+
+func (r *run) ready(nodes []*process) error {
+	for _, p := range nodes {
 		if p.machine.Failure != nil {
 			r.failf("%s stopped itself: %w", p.name, p.machine.Failure)
 		}

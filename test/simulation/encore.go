@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -18,6 +20,9 @@ import (
 // encores are those stories. Each leaves every machine running.
 var encores = []faultKind{
 	{"rewind_ruler", (*fault).rewindRuler},
+	{"hiccups_alone", (*fault).hiccupsAlone},
+	{"hiccup_in_cut", (*fault).hiccupInCut},
+	{"recorded_word", (*fault).recordedWord},
 }
 
 // encore tells one of them. It has its own random numbers, as planBadLinks has.
@@ -48,22 +53,13 @@ func (f *fault) impairUntilCalm(i impairment) {
 	f.network.impair(i)
 }
 
-// takeOverFromDead kills the other region, and waits until this one writes every tenant. It returns what starts the other again.
-func (f *fault) takeOverFromDead() (revive func()) {
+// killOther cuts the other region's power, and returns what starts it again.
+func (f *fault) killOther() (revive func()) {
 	dead := f.region.Other()
 	down := f.note("down", dead.Name())
 	for _, p := range f.nodes[dead] {
 		f.kill(p, true)
 	}
-	if f.manualFailover {
-		f.await("an ordered takeover", func() error { return refusal(f.clients.record(f.clients.ask(f.region, failover(dead, false)))) })
-	}
-	f.await("a takeover", func() error {
-		if !f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Ripe }) {
-			return errors.New("no node is ripe")
-		}
-		return f.clients.writeThrough(f.region)
-	})
 	return func() {
 		down.End = f.world.Now()
 		for _, p := range f.nodes[dead] {
@@ -72,8 +68,105 @@ func (f *fault) takeOverFromDead() (revive func()) {
 	}
 }
 
+// awaitTakeover waits until the region has taken over with the witness's vote, and writes every tenant.
+func (f *fault) awaitTakeover() {
+	if f.manualFailover {
+		order := failover(f.region.Other(), false)
+		f.await("an ordered takeover", func() error { return refusal(f.clients.record(f.clients.ask(f.region, order))) })
+	}
+	f.await("a takeover", func() error {
+		if !f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Ripe }) {
+			return errors.New("no node is ripe")
+		}
+		tenants, err := f.clients.tenants(f.region)
+		return cmp.Or(err, f.clients.writeEach(tenants, func(*pb.Tenant) pb.Region { return f.region }))
+	})
+}
+
 func (r *run) anyNode(region pb.Region, matches func(*process) bool) bool {
 	return slices.ContainsFunc(r.running(region), matches)
+}
+
+// hiccup stops the region, or two of its machines, in a way that leaves no doubt about its disks. It returns when that is over.
+func (f *fault) hiccup() {
+	victims, powerLoss := f.nodes[f.region], false
+	if f.chance(0.5) {
+		first := f.rand.IntN(len(victims) - 1)
+		victims, powerLoss = victims[first:first+2], f.chance(0.5)
+	}
+	stop, restart := f.pause, f.resume
+	frozen := f.chance(0.5)
+	if !frozen {
+		stop, restart = func(p *process) { f.kill(p, powerLoss) }, f.revive
+	}
+	f.lasts = between(f.rand, 0, 12*time.Second)
+	f.note(f.kind, f.region.Name(), "machines", len(victims), "frozen", frozen, "power_loss", powerLoss && !frozen)
+	for _, p := range victims {
+		stop(p)
+	}
+	f.world.Run(f.lasts)
+	for _, p := range victims {
+		restart(p)
+	}
+	f.await("the end of a hiccup", func() error { return f.ready(f.running(f.region)) })
+	f.world.Run(time.Second) // a node that lost power has then armed its watermark
+}
+
+// hiccupsAlone demands that a survivor goes on with no operator, after a hiccup before its takeover or after it.
+func (f *fault) hiccupsAlone() {
+	defer f.killOther()()
+	if f.chance(0.5) {
+		f.world.Run(between(f.rand, 0, 8*time.Second))
+		f.hiccup()
+	}
+	f.awaitTakeover()
+	f.hiccup()
+	f.awaitTakeover()
+}
+
+// hiccupInCut demands that every tenant has a writer again after a hiccup in a cut, with no operator, be it by a takeover.
+func (f *fault) hiccupInCut() {
+	// A tenant that is created just as the link fails may be caught in transit, and have no writer until the heal.
+	settled := map[string]bool{}
+	tenants, err := f.clients.tenants(f.region)
+	if err != nil {
+		f.failf("listing the tenants: %w", err)
+	}
+	for _, tenant := range tenants {
+		settled[tenant.Name] = true
+	}
+	f.impairUntilCalm(impairment{on: bothWays(fromSite(machine.East, machine.West)), loss: 1})
+	f.world.Run(between(f.rand, 0, 6*time.Second))
+	f.hiccup()
+	f.await("a write to every tenant in a cut", func() error {
+		tenants, err := f.clients.tenants(f.region.Other())
+		tenants = slices.DeleteFunc(tenants, func(tenant *pb.Tenant) bool { return !settled[tenant.Name] })
+		return cmp.Or(err, f.clients.writeEach(tenants, func(tenant *pb.Tenant) pb.Region { return tenant.Owner }))
+	})
+}
+
+// recordedWord has a frozen ruler taken over in turn, on a true word that the witness records. The ruler then thaws in a cut,
+// and the witness may not have heard what became of the word.
+func (f *fault) recordedWord() {
+	f.note(f.kind, f.region.Name())
+	f.impairUntilCalm(impairment{on: bothWays(outOfSite(machine.Site(f.region.Other()))), loss: 1})
+	f.awaitTakeover()
+	f.network.calm()
+	f.impairUntilCalm(impairment{on: bothWays(fromSite(machine.East, machine.West)), loss: 1})
+	if f.chance(0.7) {
+		f.impairWitnessOf(f.region.Other(), impairment{loss: 1}, func(s lease.Standing) bool { return s.Deposed == f.region })
+	}
+	f.lasts = 8 * time.Second
+	f.stopAndConfirm(true, f.confirmDown)
+	f.world.Run(20 * time.Second)
+}
+
+// impairWitnessOf impairs what a region's nodes send to the witness, whenever their standing matches.
+func (f *fault) impairWitnessOf(region pb.Region, i impairment, matches func(lease.Standing) bool) {
+	i.on = func(from, to machine.Peer) bool {
+		return to.Site == machine.Witness && f.anyNode(region, func(p *process) bool { return p.peer == from && matches(p.core.Vitals().Standing) })
+	}
+	f.impairUntilCalm(i)
 }
 
 // rewindRuler brings a ruler back on disks from before it reinstated the other region, in a cut. What it had told
@@ -83,27 +176,18 @@ func (f *fault) rewindRuler() {
 		return
 	}
 	f.note(f.kind, f.region.Name())
-	revive := f.takeOverFromDead()
+	revive := f.killOther()
+	f.awaitTakeover()
 	for _, p := range f.nodes[f.region] {
 		p.oldDisk = p.disk.synced()
 	}
 	revive()
 
-	standing := func(from machine.Peer) (rules, waits bool) {
-		p := f.nodes[f.region][slices.IndexFunc(f.nodes[f.region], func(p *process) bool { return p.peer == from })]
-		s := p.core.Vitals().Standing
-		return s.Deposed.Valid(), s.Waiting
-	}
-	toWitness := fromSite(f.site(), machine.Witness)
 	reinstated := false
-	f.impairUntilCalm(impairment{delay: between(f.rand, 2*time.Second, 6*time.Second), on: func(from, to machine.Peer) bool {
-		if !toWitness(from, to) {
-			return false
-		}
-		rules, waits := standing(from)
-		reinstated = reinstated || !rules && !waits
-		return !rules && !waits
-	}})
+	f.impairWitnessOf(f.region, impairment{delay: between(f.rand, 2*time.Second, 6*time.Second)}, func(s lease.Standing) bool {
+		reinstated = reinstated || !s.Deposed.Valid()
+		return reinstated
+	})
 	otherToWitness := fromSite(machine.Site(f.region.Other()), machine.Witness)
 	f.impairUntilCalm(impairment{on: otherToWitness, loss: 1})
 	f.world.RunUntil(recoveryLimit, func() bool { return reinstated })
@@ -113,13 +197,7 @@ func (f *fault) rewindRuler() {
 	f.network.impair(impairment{on: otherToWitness, loss: 1, until: f.world.Now() + between(f.rand, 0, 8*time.Second)})
 	f.impairUntilCalm(impairment{on: bothWays(fromSite(machine.East, machine.West)), loss: 1})
 	if f.chance(0.7) {
-		f.impairUntilCalm(impairment{loss: 1, on: func(from, to machine.Peer) bool {
-			if !toWitness(from, to) {
-				return false
-			}
-			_, waits := standing(from)
-			return !waits
-		}})
+		f.impairWitnessOf(f.region, impairment{loss: 1}, func(s lease.Standing) bool { return !s.Waiting })
 	}
 	f.lasts = 0
 	f.noteLasting(history.Rivals, f.region) // the other region may take over, and these disks know nothing of that

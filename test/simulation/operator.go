@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/history"
@@ -24,6 +25,13 @@ func (f *fault) order(region pb.Region, request *pb.Request, done ...func(*histo
 
 func failover(from pb.Region, confirmDown bool) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from, ConfirmDown: confirmDown}}}
+}
+
+// failoverWithoutWitness also says that the witness is stopped.
+func failoverWithoutWitness(from pb.Region) *pb.Request {
+	request := failover(from, true)
+	request.GetFailover().WitnessStopped = true
+	return request
 }
 
 func failback(to pb.Region) *pb.Request {
@@ -60,14 +68,14 @@ func (f *fault) orderedFailover() {
 
 // disaster is the runbook's case: a region loses the link, then goes down, and an operator says so.
 // It comes back only once the order has been answered and has had time to take effect.
-func (f *fault) disaster() { f.stopAndConfirm(f.twoSites && f.chance(0.5)) }
+func (f *fault) disaster() { f.stopAndConfirm(f.twoSites && f.chance(0.5), f.confirmDown) }
 
 // unwitnessedDisaster is one in which the witness cannot hear of the takeover until after the region is back.
 func (f *fault) unwitnessedDisaster() {
 	isolation := *f
 	isolation.lasts += 12 * time.Second
 	isolation.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
-	f.stopAndConfirm(f.chance(0.5))
+	f.stopAndConfirm(f.chance(0.5), f.confirmWitnessStopped)
 }
 
 // forgottenDisaster is one whose survivor loses its disks just before the other region is back.
@@ -78,7 +86,27 @@ func (f *fault) forgottenDisaster() {
 	f.unwitnessedDisaster()
 }
 
-func (f *fault) stopAndConfirm(frozen bool) {
+// confirmDown gives the word that the region is down. If the witness does not record it, it goes on as the runbook says.
+func (f *fault) confirmDown(done func(*history.Call)) {
+	f.order(f.region.Other(), failover(f.region, true), func(answer *history.Call) {
+		if strings.Contains(answer.Response.GetError().GetDetail(), "witness_stopped") {
+			f.later(0, func() { f.confirmWitnessStopped(done) })
+		} else {
+			done(answer)
+		}
+	})
+}
+
+// confirmWitnessStopped restarts the witness first, so that the word is true.
+func (f *fault) confirmWitnessStopped(done func(*history.Call)) {
+	if f.witness != nil {
+		f.kill(f.witness, true)
+		f.later(time.Second, func() { f.revive(f.witness) })
+	}
+	f.order(f.region.Other(), failoverWithoutWitness(f.region), done)
+}
+
+func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call))) {
 	const takesEffect = 7 * time.Second
 	nodes := f.nodes[f.region]
 	stop, restart := func(p *process) { f.kill(p, true) }, f.revive
@@ -118,7 +146,7 @@ func (f *fault) stopAndConfirm(frozen bool) {
 				}
 			})
 		}
-		f.order(f.region.Other(), failover(f.region, true), end)
+		confirm(end)
 		f.later(10*time.Second, func() { end(&history.Call{}) })
 	})
 }
@@ -159,13 +187,13 @@ func (f *fault) falseConfirmDown() {
 	f.lasts += 7 * time.Second
 	f.noteLasting(history.FalseWord, f.region)
 	f.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
-	f.later(between(f.rand, 0, 2*time.Second), func() { f.order(f.region.Other(), failover(f.region, true)) })
+	f.later(between(f.rand, 0, 2*time.Second), func() { f.order(f.region.Other(), failoverWithoutWitness(f.region)) })
 }
 
 // rivalTakeovers has each side take over from the other.
 func (f *fault) rivalTakeovers() {
 	f.falseConfirmDown()
-	f.later(between(f.rand, 0, 4*time.Second), func() { f.order(f.region, failover(f.region.Other(), true)) })
+	f.later(between(f.rand, 0, 4*time.Second), func() { f.order(f.region, failoverWithoutWitness(f.region.Other())) })
 }
 
 // vouch restarts a region that is out of reach, and tells it to go on whatever the other has done.

@@ -150,20 +150,12 @@ func (s *Service) Leader() (machine.Peer, bool) {
 // Status returns that of this node's copy of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 
-// Restart returns the last applied restart in which no voter stayed up.
+// Restart returns the last applied restart in which no voter stayed up, and the disks were not proved current.
 func (s *Service) Restart() replica.Restart {
 	if s.state == nil || s.state.counters.RestartNonce == 0 {
 		return replica.Restart{}
 	}
-	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true}
-}
-
-// LossyRestarts counts the restarts of that kind which could not prove that the disks were current.
-func (s *Service) LossyRestarts() uint64 {
-	if s.state == nil {
-		return 0
-	}
-	return s.state.counters.LossyRestarts
+	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true, Lossy: true}
 }
 
 // SetUsage names the source of what this node has done so far. Without one, no shard is moved for its load.

@@ -121,11 +121,8 @@ func (s *state) execute(b keyspace.Batch, c *directorypb.Command) error {
 
 // restart doubts every placement, since the entries that changed them last may have been forgotten.
 func (s *state) restart(b keyspace.Batch, r replica.Restart) {
-	if r.Whole {
-		s.counters.RestartNonce = r.Nonce
-	}
 	if r.Whole && r.Lossy {
-		s.counters.LossyRestarts++
+		s.counters.RestartNonce = r.Nonce
 	}
 	doubt := &chart{}
 	for _, g := range s.chart.Groups {

@@ -40,9 +40,10 @@ func (l *leadership) noteSignsOfLife(plan *pb.FailoverPlan, theirs *pb.StatusRes
 func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStatus) *pb.FailoverPlan {
 	rules := standing.Deposed == survivor.Other()
 	plan := &pb.FailoverPlan{
-		From:             survivor.Other(),
-		SecondsAtRisk:    pb.LagSecondsOf(shards),
-		NeedsConfirmDown: !rules && (standing.Witness != "up" || standing.Deposed == survivor),
+		From:                survivor.Other(),
+		SecondsAtRisk:       pb.LagSecondsOf(shards),
+		NeedsConfirmDown:    !rules && (standing.Witness != "up" || standing.Deposed == survivor),
+		NeedsWitnessStopped: !rules && standing.Witness == "down",
 	}
 	silent := 0
 	for _, s := range shards {
@@ -62,6 +63,7 @@ func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStat
 	warn(standing.Waiting, "%s restarted as a whole and is unconfirmed; it must be vouched for first", here)
 	warn(standing.Deposed == survivor, "%s was itself taken over and has not finished rejoining; it may lack much of what %s wrote", here, there)
 	warn(plan.GetNeedsConfirmDown(), "no witness can stop %s; if it is not down, both regions will write the same tenants until they meet", there)
+	warn(plan.GetNeedsWitnessStopped(), "the witness cannot record the failover, and if it still runs it may renew %s's lease; stop or restart it first", there)
 	warn(silent > 0, "%d shards have no leader; their tenants are not counted, and they will take over when they have one", silent)
 	return plan
 }

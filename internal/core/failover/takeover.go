@@ -41,12 +41,17 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 		reply(pb.Errorf(pb.Code_CODE_INVALID, "from must be east or west").Response())
 	case r.GetFrom() == l.region:
 		reply(pb.Errorf(pb.Code_CODE_CONFLICT, "a failover is carried out by the survivor; send it to %s", there).Response())
+	case r.GetWitnessStopped() && !r.GetConfirmDown():
+		reply(pb.Errorf(pb.Code_CODE_INVALID, "witness_stopped means nothing without confirm_down").Response())
 	case r.GetDryRun():
 		l.plan(actor, reply)
 	default:
-		reason := "ordered by " + actor
+		reason, word := "ordered by "+actor, lease.NoWord
 		if r.GetConfirmDown() {
-			reason += ", who confirmed that " + there + " is down"
+			reason, word = reason+", who confirmed that "+there+" is down", lease.RegionDown
+		}
+		if r.GetWitnessStopped() {
+			reason, word = reason+" and the witness stopped", lease.WitnessStoppedToo
 		}
 		given := l.m.Now()
 		l.survey(func([]*pb.ShardStatus) {
@@ -54,7 +59,7 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
 				return
 			}
-			l.lease.TakeOver(reason, r.GetConfirmDown(), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
+			l.lease.TakeOver(reason, word, func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
 		})
 	}
 }

@@ -19,9 +19,9 @@ type wishes struct {
 
 // order is an operator's order to take over.
 type order struct {
-	reason      string
-	confirmDown bool
-	given       machine.Instant
+	reason string
+	word   Word
+	given  machine.Instant
 }
 
 // amendment is a charter to replace the current one.
@@ -47,7 +47,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		k.confirm(c)
 		// Only a ruler may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
-		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region) && !k.witnessUp(now)
+		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region)
 		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, word: true}
 	case c.GetReservation().Lacks(k.farReservation):
 		c.Reservation = c.GetReservation().Hearing(k.farReservation)
@@ -67,7 +67,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.Reign.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
 		return &amendment{charter: c, what: "reinstated the other region"}
-	case k.hasVote() && k.witness.GetGranted() && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
+	case k.elected() && k.share.present(now) && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
 		k.decide(now, c)
 		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
 		return &amendment{charter: c, what: "took over, with the witness's vote"}
@@ -90,10 +90,9 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 		k.confirm(c)
 		k.countDoubt(c)
 		return &amendment{charter: c, what: "confirmed by the other region"}
-	case k.rules() && k.hasVote() && k.share.present(now) && !k.share.reign.Outranks(c.GetReign()):
-		// The decision is on this region's own disks, the vote still stands and no operator can have
-		// overridden it, so nothing has been decided since. A directory that had to be told of its own
-		// reign gets no such credit.
+	case k.witnessConfirms && !k.share.reign.Outranks(c.GetReign()):
+		// The decision is on this region's own disks and the vote still stands, so nothing has been decided
+		// since. A directory that had to be told of its own reign gets no such credit.
 		//
 		// The ruler does not keep its vote. The witness does not believe a waiting directory, so an ask from
 		// before the restart may yet arrive and release it. It regains the vote from an answer that also grants.
@@ -109,7 +108,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
 func (k *keeper) confirm(c *leasepb.Charter) {
 	k.adopt(c)
 	if k.waiting() {
-		c.Incarnation, c.LossyRestarts = k.incarnation, k.lossyRestarts
+		c.Incarnation = k.incarnation
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}
 }
@@ -124,10 +123,18 @@ func (k *keeper) adopt(c *leasepb.Charter) {
 	}
 }
 
-// overridden reports whether an order may go ahead without the vote, which would be safer.
+// overridden reports whether an order may go ahead on the operator's word. The other region will take any grant from
+// the witness as proof that it was not taken over, so the witness must have recorded the order, or be stopped.
 func (k *keeper) overridden(now machine.Instant) bool {
-	return k.order != nil && k.order.confirmDown && !k.rules() &&
-		(!k.witnessUp(now) || now.Sub(k.order.given) >= voteWait)
+	switch {
+	case k.order == nil || k.order.word == NoWord || k.rules():
+		return false
+	case k.config.Witness == "" || k.hasVote():
+		return true
+	default:
+		// If the witness answers after all, its vote is safer than the word.
+		return k.order.word == WitnessStoppedToo && (!k.witnessUp(now) || now.Sub(k.order.given) >= voteWait)
+	}
 }
 
 // decide begins this region's reign. Shards take over only for a term above their own, and theirs
@@ -185,7 +192,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 		// longer wanted, or that may have been cast without its answer getting here.
 		c.Attempt++
 		return &amendment{charter: c}
-	case k.rules() && !c.GetVoted() && k.hasVote() && w.GetGranted():
+	case k.rules() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
 		return &amendment{charter: c, what: "the witness now holds this region's vote"}
 	case c.GetLingering() && now >= k.outstanding:

@@ -226,9 +226,9 @@ func (c *cluster) ask(r pb.Region, request func(*lease.Service, func(*pb.Error))
 	return answer
 }
 
-func (c *cluster) takeOver(survivor pb.Region, confirmDown bool) *pb.Error {
+func (c *cluster) takeOver(survivor pb.Region, word lease.Word) *pb.Error {
 	c.t.Helper()
-	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", confirmDown, done) })
+	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", word, done) })
 }
 
 func (c *cluster) vouch(r pb.Region) {

@@ -51,7 +51,7 @@ func (k *keeper) needsDoubt() bool {
 	if k.charter.GetDoubtOwed() {
 		return k.farHeard != 0
 	}
-	return k.farUnsure && k.waiting() && k.lossyRestarts != k.charter.GetLossyRestarts()
+	return k.farUnsure && k.waiting()
 }
 
 func (k *keeper) mustPropose() bool { return k.needsDoubt() && k.proposedDoubts == 0 }

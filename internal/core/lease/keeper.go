@@ -17,16 +17,16 @@ type keeper struct {
 	share  *share
 
 	charter *leasepb.Charter
-	// incarnation is the nonce of the directory's last whole restart.
+	// incarnation is the nonce of the directory's last whole restart on disks that were not proved current.
 	incarnation uint64
-	// lossyRestarts counts the whole restarts whose disks were not proved current.
-	lossyRestarts uint64
 
 	// began is when this leadership did. Since awake, no two beats were a Gap apart.
 	began, awake, lastBeat machine.Instant
 	// farHeard and witnessHeard are when the latest ask that each answered was made.
 	farHeard, witnessHeard machine.Instant
 	witness                *leasepb.WitnessAnswer
+	// witnessConfirms says that the witness has allowed this waiting ruler to end its wait.
+	witnessConfirms bool
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
@@ -81,7 +81,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation ui
 	k.share.learn(c.GetReign())
 }
 
-// waiting reports whether the directory restarted as a whole, and may have forgotten anything.
+// waiting reports whether the directory restarted as a whole on unproved disks, and may have forgotten anything.
 func (k *keeper) waiting() bool { return k.charter.GetIncarnation() != k.incarnation }
 
 // current reports whether the charter is confirmed, and nobody has told of a later reign.
@@ -89,9 +89,9 @@ func (k *keeper) current() bool { return !k.waiting() && !k.share.reign.Outranks
 
 func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
 
-// beat runs after a quorum read begun at asked, when the witness's latest stamp was seen. It extends
-// the lease if the region may do so by itself, and returns what to ask of the other region and of the witness.
-func (k *keeper) beat(asked, now machine.Instant, seen *leasepb.Stamp) *leasepb.Ask {
+// beat runs after a quorum read begun at asked. It extends the lease if the region may do so by itself,
+// and returns what to ask of the other region and of the witness.
+func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 	if now.Sub(k.lastBeat) >= k.config.Length.Gap() {
 		k.awake = now // silence that fell while this process slept says nothing about the others
 	}
@@ -108,10 +108,7 @@ func (k *keeper) beat(asked, now machine.Instant, seen *leasepb.Stamp) *leasepb.
 		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		Accusation: k.accusation(now),
 		Echo:       k.witness.GetStamp(),
-		Seen:       seen,
 		Length:     int64(k.config.Length),
-		Present:    k.share.present(now),
-		Concedes:   k.concedes(),
 	}
 	if ask.GetAccusation() != leasepb.Accusation_ACCUSATION_NONE && k.accused == 0 {
 		k.accused = now
@@ -135,6 +132,8 @@ func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
 	switch {
 	case !k.current() || k.rules() || k.config.Witness == "":
 		return leasepb.Accusation_ACCUSATION_NONE
+	case k.order != nil && k.order.word != NoWord:
+		return leasepb.Accusation_ACCUSATION_CONFIRMED
 	case !k.share.present(now):
 		return leasepb.Accusation_ACCUSATION_NONE // the other region may be silent and yet rule, on an operator's word
 	case k.order != nil:
@@ -195,9 +194,10 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
-	k.presenceFromWitness(asked, a)
-	if a.GetGranted() && k.registered() && k.share.present(now) {
+	k.witnessConfirms = k.witnessConfirms || a.GetConfirmed()
+	if a.GetGranted() && k.registered() {
 		k.share.extend(asked, k.config.Length.lasts())
+		k.share.extendPresence(asked, presenceLasts)
 	}
 }
 
@@ -211,6 +211,10 @@ func (k *keeper) registered() bool {
 func (k *keeper) hasVote() bool {
 	return k.registered() && k.witness.GetVoted() && k.witness.GetAttempt() == k.charter.GetAttempt()
 }
+
+// elected reports whether the vote came with a grant. A vote without one only records an operator's word: the other
+// region may hold a vote too, and be granting its own lease.
+func (k *keeper) elected() bool { return k.hasVote() && k.witness.GetGranted() }
 
 func (k *keeper) witnessUp(now machine.Instant) bool {
 	if k.witness == nil && now.Sub(k.began) < contactTimeout {

@@ -66,7 +66,6 @@ func (l *leadership) refresh() {
 		}
 	}
 	l.version = version
-	l.keeper.lossyRestarts = s.directory.LossyRestarts()
 	l.keeper.observe(now, charter, s.directory.Restart().Nonce)
 	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
 }
@@ -89,10 +88,10 @@ func (l *leadership) afterBarrier(f func()) {
 // beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could
 // otherwise take grants from a life of the witness that has been replaced too.
 func (l *leadership) beat() {
-	s, asked, seen := l.s, l.s.m.Now(), l.keeper.witness.GetStamp()
+	s, asked := l.s, l.s.m.Now()
 	l.afterBarrier(func() {
 		now := s.m.Now()
-		ask := l.keeper.beat(asked, now, seen)
+		ask := l.keeper.beat(asked, now)
 		ask.Stamp, ask.Backlog = s.stamp(asked), s.backlog.fresh(now)
 		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
 		for _, peer := range l.farTargets(now) {

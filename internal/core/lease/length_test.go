@@ -53,7 +53,7 @@ func TestATakeoverWaitsOutTheOtherRegionsLength(t *testing.T) {
 				c.sever(machine.East, lost)
 				c.wait(10 * time.Second)
 				c.isolate(pb.East)
-				c.must(c.takeOver(pb.West, false))
+				c.must(c.takeOver(pb.West, lease.NoWord))
 				c.westTakesOver(6 * time.Second)
 			})
 		})
@@ -75,7 +75,7 @@ func TestAShortLeaseDoesNotHideALongOne(t *testing.T) {
 		c.within(3*time.Second, "east has another leader", func() bool { return c.leader(pb.East) != sleeper })
 		c.wait(500 * time.Millisecond)
 		c.cut()
-		c.must(c.takeOver(pb.West, false))
+		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
 	})
 }

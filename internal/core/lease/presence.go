@@ -3,22 +3,25 @@ package lease
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A region that has been down may have been taken over on an operator's word, and the witness need
-// not know of that:
+// A region that has been down may have been taken over on an operator's word. If it grants its own lease, as a ruler
+// does and as both regions do with no witness, nothing would stop it:
 //
-//  1. East freezes, and West cannot reach the witness.
+//  1. East rules, and freezes.
 //  2. An operator truthfully confirms that East is down. West takes over, and writes.
-//  3. East thaws. The witness has heard nothing from West, so it renews East's lease. Both write.
+//  3. East thaws, and renews its own lease. Both write.
 //
-// So besides a lease a region needs presence, which is proof that it has not been down since the
-// other region last conceded, that is, showed by a quorum read that it had not taken over. A
-// directory's leader extends its own region's presence at every beat, but never one that has run out.
-// A region whose presence has run out is absent: it takes no lease and asks for no vote until the
-// other region concedes again, directly or through the witness, or an operator gives their word.
+// So to grant its own lease, or to ask for a vote, a region needs presence. That is proof that it has not been down
+// since it last knew that it was not taken over. A directory's leader extends its own region's presence at every beat,
+// but never one that has run out. A region whose presence has run out is absent, until one of three things happens:
+//
+//   - The other region concedes, that is, shows by a quorum read that it has not taken over.
+//   - The witness grants a lease. No takeover passes a running witness unseen: an operator's word goes ahead only once
+//     the witness has recorded it, or if the operator has stopped the witness. A new life of the witness grants nothing
+//     until it has read both charters.
+//   - An operator gives their word.
 //
 // A region that is only cut off, from anyone and for any length of time, stays present.
 
@@ -40,13 +43,4 @@ func (s *share) extendPresence(from machine.Instant, lasts time.Duration) {
 // may have taken over and forgotten it.
 func (k *keeper) concedes() bool {
 	return k.current() && !k.rules() && !k.charter.GetLingering() && !k.charter.GetDoubtOwed()
-}
-
-// presenceFromWitness takes the witness's report of when the other region last conceded, or this one
-// was last present, which carries it through a quick restart. The witness measured that on its own
-// clock, after this region had asked.
-func (k *keeper) presenceFromWitness(asked machine.Instant, a *leasepb.WitnessAnswer) {
-	if a.AccountedFor != nil {
-		k.share.extendPresence(asked, discount(presenceLasts)-max(time.Duration(a.GetAccountedFor()), 0))
-	}
 }

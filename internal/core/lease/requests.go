@@ -16,9 +16,20 @@ type requests struct {
 	vouchGiven machine.Instant
 }
 
-// TakeOver orders a takeover, at the directory's leader. It needs the witness's vote, unless the
-// operator confirms that the other region is down. done runs once the region rules, or with the refusal.
-func (s *Service) TakeOver(reason string, confirmDown bool, done func(*pb.Error)) {
+// Word is what an operator who orders a takeover says is true.
+type Word int
+
+const (
+	// NoWord leaves it to the witness, whose vote is safe whatever the other region is doing.
+	NoWord Word = iota
+	// RegionDown says that the other region is down. The witness, if there is one, must record that.
+	RegionDown
+	// WitnessStoppedToo also says that the witness is dead, or was restarted after that region went down.
+	WitnessStoppedToo
+)
+
+// TakeOver orders a takeover, at the directory's leader. done runs once the region rules, or with the refusal.
+func (s *Service) TakeOver(reason string, word Word, done func(*pb.Error)) {
 	l := s.leadership()
 	switch {
 	case l == nil:
@@ -30,7 +41,7 @@ func (s *Service) TakeOver(reason string, confirmDown bool, done func(*pb.Error)
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
 		l.ordered = done
-		l.keeper.order = &order{reason: reason, confirmDown: confirmDown, given: s.m.Now()}
+		l.keeper.order = &order{reason: reason, word: word, given: s.m.Now()}
 		l.beat()
 	}
 }
@@ -77,10 +88,13 @@ func (l *leadership) answerOrder() {
 	case k.order == nil:
 	case k.current() && k.rules():
 		l.endOrder(nil)
-	case l.swapping || k.order.confirmDown:
+	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()):
 	case k.config.Witness == "":
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
 	case l.s.m.Now().Sub(k.order.given) < voteWait:
+	case k.order.word == RegionDown:
+		l.endOrder(pb.Errorf(pb.Code_CODE_CONFLICT, "the witness has not recorded the order, and may renew %s's lease when that comes back; "+
+			"stop or restart the witness, then repeat with witness_stopped", k.region.Other().Name()))
 	case !k.share.present(l.s.m.Now()):
 		l.endOrder(needsConfirmDown(k.region, k.region.Name()+" was itself down and may have been taken over without the witness's vote"))
 	default:

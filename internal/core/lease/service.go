@@ -7,9 +7,9 @@
 // Invariants, as long as clocks drift by at most 1% and no operator's word is false:
 //
 //   - Once any node of a ruler is Ripe, no node of the other region Holds an earlier term, ever again.
-//   - A region rules only on the witness's vote or an operator's word, and the witness does not hold
-//     votes of its own casting for both.
-//   - A region that has been down writes again only once the other has conceded, or on an operator's word.
+//   - A region rules only on the witness's vote or an operator's word, and the witness grants nothing to
+//     one region while it holds a vote for the other.
+//   - A region that has been down writes again only on a grant from the other or from the witness, or on an operator's word.
 //   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
 //     one document, the charter.
 //   - Every message carries the sender's reign, and nothing is granted to one that is behind.

@@ -21,10 +21,10 @@ type Standing struct {
 	// Ripe says that this region is the ruler, that its directory is confirmed, and that the
 	// deposed region's last lease has run out: the shards may now take over.
 	Ripe bool
-	// Waiting says that the directory restarted and has not been confirmed.
+	// Waiting says that the directory restarted on disks that were not proved current, and has not been confirmed.
 	Waiting bool
 	// Vouched says that an operator has told this region to go on without the other's
-	// confirmation. It lasts until the other region is heard again or the directory restarts.
+	// confirmation. It lasts until the other region is heard again or the directory has to wait again.
 	Vouched bool
 	// Absent says that the region was down for some seconds, and has not since learned whether it was taken over meanwhile.
 	Absent bool

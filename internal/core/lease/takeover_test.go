@@ -80,7 +80,7 @@ func TestATakeoverOutlivesItsLeaderAndTheWitness(t *testing.T) {
 func TestEastToWestToEast(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		for _, survivor := range []pb.Region{pb.West, pb.East, pb.West} {
-			c.must(c.takeOver(survivor, false))
+			c.must(c.takeOver(survivor, lease.NoWord))
 			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
 			c.recover()
 		}
@@ -91,7 +91,7 @@ func TestManualFailoverWaitsForAnOrder(t *testing.T) {
 	scenario(t, lease.Config{Witness: witnessPeer.Address, ManualFailover: true}, func(c *cluster) {
 		c.kill(c.region(pb.East)...)
 		c.throughout(20*time.Second, "west writes in the first term", c.undisturbed)
-		c.must(c.takeOver(pb.West, false))
+		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(time.Second)
 	})
 }
@@ -102,8 +102,9 @@ func TestWithoutTheWitnessATakeoverNeedsTheOperatorsWord(t *testing.T) {
 		c.startWitness() // it cannot register with East, so it neither grants nor votes
 		c.wait(10 * time.Second)
 		c.throughout(time.Second, "west is fenced", c.every(pb.West, fenced))
-		c.refused(c.takeOver(pb.West, false))
-		c.must(c.takeOver(pb.West, true))
+		c.refused(c.takeOver(pb.West, lease.NoWord))
+		c.refused(c.takeOver(pb.West, lease.RegionDown))
+		c.must(c.takeOver(pb.West, lease.WitnessStoppedToo))
 		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
 		c.throughout(20*time.Second, "west goes on", c.every(pb.West, ripe))
 		c.start(c.nodes...)
@@ -115,8 +116,8 @@ func TestBetweenTwoSitesAFrozenRegionComesBackFenced(t *testing.T) {
 	scenario(t, twoSites, func(c *cluster) {
 		c.cut()
 		c.pause(c.region(pb.East)...)
-		c.refused(c.takeOver(pb.West, false))
-		c.must(c.takeOver(pb.West, true))
+		c.refused(c.takeOver(pb.West, lease.NoWord))
+		c.must(c.takeOver(pb.West, lease.RegionDown))
 		c.westTakesOver(6 * time.Second)
 		c.resume(c.region(pb.East)...)
 		c.throughout(10*time.Second, "east is fenced", c.every(pb.East, fenced))
@@ -135,8 +136,8 @@ func TestEastWinsARivalTakeover(t *testing.T) {
 	scenario(t, twoSites, func(c *cluster) {
 		c.cut()
 		c.falseWord = true
-		c.must(c.takeOver(pb.West, true))
-		c.must(c.takeOver(pb.East, true))
+		c.must(c.takeOver(pb.West, lease.RegionDown))
+		c.must(c.takeOver(pb.East, lease.RegionDown))
 		c.within(6*time.Second, "both are ripe", func() bool { return c.every(pb.East, ripe)() && c.every(pb.West, ripe)() })
 		c.heal()
 		c.within(time.Second, "west yields", c.every(pb.West, func(s *lease.Service) bool {
@@ -156,7 +157,7 @@ func TestARegionThatRestartsDuringACutWaitsForAVouch(t *testing.T) {
 				c.kill(c.region(pb.East)...)
 				c.start(c.region(pb.East)...)
 				c.throughout(15*time.Second, "east is fenced", c.every(pb.East, fenced))
-				c.refused(c.takeOver(pb.East, true))
+				c.refused(c.takeOver(pb.East, lease.RegionDown))
 				c.vouch(pb.East)
 				c.within(time.Second, "both regions write", c.undisturbed)
 				c.throughout(15*time.Second, "both regions write", c.undisturbed)
@@ -217,7 +218,7 @@ func TestANodeThatSleptThroughATakeoverNeverHoldsItsOldTerm(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		sleeper := c.leader(pb.East)
 		c.pause(sleeper)
-		c.must(c.takeOver(pb.West, false))
+		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
 		others := slices.DeleteFunc(c.region(pb.East), func(n *node) bool { return n == sleeper })
 		c.reinstate()
@@ -229,7 +230,7 @@ func TestANodeThatSleptThroughATakeoverNeverHoldsItsOldTerm(t *testing.T) {
 
 func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
-		c.must(c.takeOver(pb.West, false))
+		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
 		restore := c.backUp(pb.West)
 
@@ -257,7 +258,7 @@ func TestATakeoverWaitsOutWhatEitherGrantorGave(t *testing.T) {
 				c.sever(machine.East, lost)
 				c.wait(c.world.Between(10*time.Second, 11*time.Second))
 				c.isolate(pb.East) // so that it does not hear that it is deposed
-				c.must(c.takeOver(pb.West, false))
+				c.must(c.takeOver(pb.West, lease.NoWord))
 				c.westTakesOver(6 * time.Second)
 			})
 		})
@@ -289,7 +290,10 @@ func TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover(t *testi
 				c.isolate(pb.West)
 				story.stop(c)
 				c.wait(3 * time.Second)
-				c.must(c.takeOver(pb.West, true))
+				c.refused(c.takeOver(pb.West, lease.RegionDown))
+				c.witnessMachine.Kill()
+				c.startWitness()
+				c.must(c.takeOver(pb.West, lease.WitnessStoppedToo))
 				c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
 				story.back(c)
 				c.throughout(30*time.Second, "east is fenced", c.every(pb.East, fenced))
@@ -299,6 +303,42 @@ func TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover(t *testi
 			})
 		})
 	}
+}
+
+// The witness holds a vote for each region, so neither may take its grant for presence, nor a vote for an election.
+func TestAWordIsRecordedAgainstTheRulersVote(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.eastRules()
+		c.pause(c.region(pb.East)...)
+		c.heal()
+		c.cut()
+		c.wait(time.Second)
+		c.must(c.takeOver(pb.West, lease.RegionDown))
+		c.sever(machine.West, machine.Witness) // before it has heard of the new reign
+		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		if c.leader(pb.West).lease.Standing().Elected {
+			c.fail("west takes itself for elected")
+		}
+		c.resume(c.region(pb.East)...)
+		c.throughout(20*time.Second, "east is fenced", c.every(pb.East, fenced))
+	})
+}
+
+func TestAVouchRevivesARulerThatTheWitnessCannotServe(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.eastRules()
+		c.kill(c.region(pb.East)...)
+		c.heal()
+		c.wait(time.Second)
+		c.must(c.takeOver(pb.West, lease.RegionDown))
+		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.pause(c.region(pb.West)...)
+		c.wait(6 * time.Second)
+		c.resume(c.region(pb.West)...)
+		c.throughout(10*time.Second, "west is fenced", c.every(pb.West, fenced))
+		c.vouch(pb.West)
+		c.within(7*time.Second, "west is ripe", c.every(pb.West, ripe))
+	})
 }
 
 func (c *cluster) eastRules() {
@@ -326,7 +366,7 @@ func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
 			c.wait(6 * time.Second)
 			c.resume(c.region(survivor)...)
 			c.wait(3 * time.Second)
-			c.must(c.takeOver(survivor, true))
+			c.must(c.takeOver(survivor, lease.RegionDown))
 			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
 			if survivor == pb.East {
 				c.pause(c.region(pb.East)...)
@@ -353,7 +393,7 @@ func TestOfTwoTrueRivalsTheLaterWins(t *testing.T) {
 			c.pause(c.region(survivor.Other())...)
 			c.resume(c.region(survivor)...)
 			c.wait(10 * time.Second)
-			c.must(c.takeOver(survivor, true))
+			c.must(c.takeOver(survivor, lease.WitnessStoppedToo))
 			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
 		}
 		c.resume(c.region(pb.East)...)
@@ -362,7 +402,7 @@ func TestOfTwoTrueRivalsTheLaterWins(t *testing.T) {
 	})
 }
 
-func TestTheWitnessPassesOnThatThereWasNoTakeover(t *testing.T) {
+func TestTheWitnessShowsThatThereWasNoTakeover(t *testing.T) {
 	scenario(t, lease.Config{Witness: witnessPeer.Address, ManualFailover: true}, func(c *cluster) {
 		c.cut()
 		c.pause(c.region(pb.East)...)
@@ -371,7 +411,7 @@ func TestTheWitnessPassesOnThatThereWasNoTakeover(t *testing.T) {
 		c.within(3*time.Second, "both regions write", c.undisturbed)
 
 		// So it does to a ruler that restarts.
-		c.must(c.takeOver(pb.West, false))
+		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
 		c.kill(c.region(pb.West)...)
 		c.wait(20 * time.Second)

@@ -47,7 +47,8 @@ func (s *stream) tend(standing lease.Standing) {
 	a := s.shard.Account()
 	ruling := standing.Ripe && standing.Ruler == a.Region
 	term := ownership.TermOf(standing.Term, a.Region)
-	twinGone := !standing.LinkUp && !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter
+	twinSilent := !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter
+	twinGone := twinSilent && !standing.LinkUp
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
 	}
@@ -57,10 +58,13 @@ func (s *stream) tend(standing lease.Standing) {
 	// and would cut it off. Only a rejoin, which compared the logs, may be overridden without a vouch.
 	compared := !due || a.CatchingUp() && !standing.Elected
 	alone := twinGone && (standing.Vouched || ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
+	// serve records that a takeover has outdated, and it goes on waiting if it knows of one.
+	resumes := a.Proved && twinSilent && standing.Deposed != a.Region
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		s.step(shard.UndoStep)
-	case a.Waiting && alone && a.Phase == ownership.Phase_PHASE_SOUND:
+	case a.Waiting && (alone || resumes) && a.Phase == ownership.Phase_PHASE_SOUND:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
 	case due && !s.mirror.lease.Holds(standing.Term):
 		// The region may have been down since it decided, and the other truly told so.

@@ -18,7 +18,10 @@ const reasonReseed = "reseed"
 func (c *change) restart(r replica.Restart) {
 	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another copy
 	c.account.Incarnation = r.Nonce
-	c.account.Waiting = c.account.Waiting || r.Whole
+	if a := c.account; r.Whole {
+		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)
+		a.Waiting = true
+	}
 	c.restated = true
 	if r.Lossy {
 		c.noteRestartLoss(r.Nonce)
@@ -33,13 +36,18 @@ func (c *change) announceRestart() {
 }
 
 func (c *change) vouch(v *shardpb.Vouch) {
-	if a := c.account; v.Incarnation == a.Incarnation && a.Phase <= ownership.Phase_PHASE_UNDOING {
+	switch a := c.account; {
+	case v.Incarnation != a.Incarnation || a.Phase > ownership.Phase_PHASE_UNDOING:
+	case a.Proved:
+		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
+	default:
 		c.confirm()
 	}
 }
 
 func (c *change) confirm() {
-	c.account.Waiting, c.account.Hollow, c.account.MayHaveShown, c.restated = false, false, 0, true
+	a := c.account
+	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
 }
 
 // meet acts on the twin's account. The leader proposed it because it called for something, but it is

@@ -1,11 +1,16 @@
 package witness
 
 import (
+	"time"
+
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
+
+// briefAbsence is how long the witness may have heard from neither region, and still confirm a waiting ruler.
+const briefAbsence = time.Duration(lease.Longest)
 
 // life is the rules, and all that the witness knows. It does no I/O.
 type life struct {
@@ -34,9 +39,9 @@ type side struct {
 	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
 	length      lease.Length
 	outstanding machine.Instant
-	// accountedFor is a moment until which no operator's word had deposed the region: either it had
-	// not been down, or the other region showed later that it had not taken over.
-	accountedFor machine.Instant
+	// lingers is until when it may hold leases from before it learned that it was deposed. If it was a rival it
+	// granted those itself, and the winner's own wait was over long ago.
+	lingers machine.Instant
 	// backlog is from its latest ask, and is only passed on.
 	backlog *uint64
 }
@@ -89,11 +94,7 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		}
 		s.heard = now
 	}
-	l.accountFor(s, other, ask)
 	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: &leasepb.Stamp{Life: l.id, Instant: int64(now)}}
-	if s.accountedFor != 0 {
-		a.AccountedFor = new(int64(now.Sub(s.accountedFor)))
-	}
 	if l.believes(s, ask) {
 		l.read(now, r, charter)
 		switch {
@@ -103,27 +104,13 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		case other.replaces != nil:
 			a.Replaces = s.replaces
 		}
+		a.Voted = s.voted // no late ask can release it now
 	}
+	a.Confirmed = ask.GetWaiting() && l.confirms(now, r, charter)
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
-	a.Reign, a.Active = l.reign, l.active()
-	a.Attempt, a.Voted = s.attempt, s.voted
+	a.Reign, a.Active, a.Attempt = l.reign, l.active(), s.attempt
 	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
 	return a
-}
-
-// accountFor notes what an ask shows of either region's presence. However late the ask arrives, it
-// is dated by a stamp of this life's that came before it.
-func (l *life) accountFor(asker, other *side, ask *leasepb.Ask) {
-	if ask.GetSeen().GetLife() != l.id {
-		return
-	}
-	seen := machine.Instant(ask.GetSeen().GetInstant())
-	if ask.GetPresent() {
-		asker.accountedFor = max(asker.accountedFor, seen)
-	}
-	if ask.GetConcedes() {
-		other.accountedFor = max(other.accountedFor, seen)
-	}
 }
 
 // read takes in a charter: its registration, its attempt and its decision.
@@ -141,6 +128,11 @@ func (l *life) read(now machine.Instant, r pb.Region, c *leasepb.Charter) {
 	if c.GetAttempt() == s.attempt && c.GetReign().Rules(r) {
 		s.voted = true // decided on an earlier life's vote, or on an operator's word
 	}
+	if c.GetLingering() {
+		s.lingers = now.Add(lease.Longest.WaitOut())
+	} else if c.GetAttempt() == s.attempt {
+		s.lingers = 0
+	}
 	if !s.registered && c.GetWitness() == l.id {
 		// An earlier life granted until now at the latest, and this one cannot know for how long.
 		s.registered, s.outstanding = true, now.Add(lease.Longest.WaitOut())
@@ -150,14 +142,42 @@ func (l *life) read(now machine.Instant, r pb.Region, c *leasepb.Charter) {
 // judge casts the vote if the region asks for it and may have it, and says whether to grant its lease.
 func (l *life) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (granted bool) {
 	s, other, charter := l.side(r), l.side(r.Other()), ask.GetCharter()
-	if !l.active() || other.voted || l.reign.Outranks(charter.GetReign()) || l.reign.Deposed() == r {
+	if !l.heeds(charter) {
 		return false
 	}
-	lost := now.Sub(other.heard) >= other.length.Silence() && !ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
-	agreed := ask.GetAccusation() == leasepb.Accusation_ACCUSATION_ORDERED ||
-		ask.GetAccusation() == leasepb.Accusation_ACCUSATION_SILENT && lost
+	granted = !l.opposed(now, r)
+	var agreed bool
+	switch ask.GetAccusation() {
+	case leasepb.Accusation_ACCUSATION_NONE:
+	case leasepb.Accusation_ACCUSATION_SILENT:
+		agreed = granted && now.Sub(other.heard) >= other.length.Silence() && !ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
+	case leasepb.Accusation_ACCUSATION_ORDERED:
+		agreed = granted
+	case leasepb.Accusation_ACCUSATION_CONFIRMED:
+		agreed = true // with a vote for each region it grants to neither, so the one that is down stays fenced
+	}
 	if agreed && charter.GetAttempt() == s.attempt {
 		s.voted = true
 	}
-	return true
+	return granted
+}
+
+// heeds reports whether this life may act for a region with that charter at all.
+func (l *life) heeds(c *leasepb.Charter) bool {
+	return l.active() && c.GetWitness() == l.id && !l.reign.Outranks(c.GetReign())
+}
+
+// opposed reports whether the other region may be writing this one's tenants, or about to.
+func (l *life) opposed(now machine.Instant, r pb.Region) bool {
+	other := l.side(r.Other())
+	return other.voted || now < other.lingers || l.reign.Deposed() == r
+}
+
+// confirms reports whether a waiting ruler may go on without the other region. Its vote shows that its charter is the
+// latest, but nothing shows that of its shards. So a ruler that was away for long enough to have had its disks restored,
+// while the other region was gone too, is left to an operator.
+func (l *life) confirms(now machine.Instant, r pb.Region, c *leasepb.Charter) bool {
+	s, other := l.side(r), l.side(r.Other())
+	holdsVote := c.GetReign().Rules(r) && s.voted && s.attempt == c.GetAttempt()
+	return holdsVote && l.heeds(c) && !l.opposed(now, r) && now.Sub(max(s.asked, other.asked)) < briefAbsence
 }

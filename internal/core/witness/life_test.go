@@ -161,6 +161,40 @@ func TestItWaitsOutTheLongestLeaseThatMayBeHeld(t *testing.T) {
 	demand("after a long lease and a short one", lease.Longest)
 }
 
+func TestItGrantsNothingWhileTheLosingRivalsLeasesLinger(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	reign := &leasepb.Reign{Term: 2, Ruler: pb.East}
+	east, west := c.charters[pb.East], c.charters[pb.West]
+	east.Reign, west.Reign, west.Lingering = reign, reign, true
+	c.ask(l, pb.West, 0)
+	c.now = c.now.Add(time.Duration(lease.Longest))
+	if c.granted(l, pb.East) {
+		t.Error("it granted while West may hold a lease")
+	}
+	c.now = c.now.Add(time.Second)
+	if !c.granted(l, pb.East) {
+		t.Error("it went on waiting for a region that has died")
+	}
+	c.ask(l, pb.West, 0)
+	west.Lingering = false
+	c.ask(l, pb.West, 0)
+	if !c.granted(l, pb.East) {
+		t.Error("it went on waiting for leases that are over")
+	}
+}
+
+func TestItTellsOfNoVoteThatALateAskMayRelease(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	c.ask(l, pb.West, ordered)
+	restarted := c.write(l, pb.West, 0)
+	restarted.Waiting = true
+	if l.answer(c.now, pb.West, restarted).GetVoted() {
+		t.Error("it told a waiting directory of the vote")
+	}
+}
+
 func FuzzAsk(f *testing.F) {
 	c := newCourt()
 	seed, err := c.write(c.register(1), pb.West, ordered).MarshalVT()

@@ -3,7 +3,8 @@
 //
 // Invariants:
 //
-//   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it.
+//   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
+//     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - Only the accuser's own report of a later attempt releases a vote.
 //   - A life grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier life's vote allowed.
@@ -45,8 +46,8 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	}
 	voted := w.life.side(region).voted
 	answer := w.life.answer(w.m.Now(), region, ask)
-	if answer.GetVoted() != voted {
-		w.m.Log().Info("the vote changed", "for", region.Name(), "held", answer.GetVoted(), "attempt", answer.GetAttempt())
+	if held := w.life.side(region).voted; held != voted {
+		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())
 	}
 	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {
 		w.m.Log().Info("registered with both directories")

@@ -121,7 +121,9 @@ func operatorRoute(request *pb.Request) *route {
 		if f.DryRun {
 			answer = "failover_plan"
 		}
-		return post("/failovers", answer, object{"from": f.From.Name(), "confirm_down": f.ConfirmDown, "dry_run": f.DryRun})
+		return post("/failovers", answer, object{
+			"from": f.From.Name(), "confirm_down": f.ConfirmDown, "witness_stopped": f.WitnessStopped, "dry_run": f.DryRun,
+		})
 	case *pb.Request_Failback:
 		return post("/failbacks", "operation", object{"to": body.Failback.To.Name()})
 	case *pb.Request_Vouch:

@@ -1677,10 +1677,8 @@ type Counters struct {
 	ChartVersion    uint64                 `protobuf:"varint,1,opt,name=chart_version,json=chartVersion,proto3" json:"chart_version,omitempty"`
 	DocumentVersion uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
 	AuditRecords    uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
-	// Of the last restart in which no voter stayed up.
-	RestartNonce uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
-	// How many such restarts could not prove that the disks were current.
-	LossyRestarts uint64 `protobuf:"varint,20,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
+	// Of the last restart in which no voter stayed up, and the disks were not proved current.
+	RestartNonce  uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,13 +1737,6 @@ func (x *Counters) GetAuditRecords() uint64 {
 func (x *Counters) GetRestartNonce() uint64 {
 	if x != nil {
 		return x.RestartNonce
-	}
-	return 0
-}
-
-func (x *Counters) GetLossyRestarts() uint64 {
-	if x != nil {
-		return x.LossyRestarts
 	}
 	return 0
 }
@@ -1872,13 +1863,12 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa4\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rchart_version\x18\x01 \x01(\x04R\fchartVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
-	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x12%\n" +
-	"\x0elossy_restarts\x18\x14 \x01(\x04R\rlossyRestarts*=\n" +
+	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +

@@ -604,7 +604,6 @@ func (m *Counters) CloneVT() *Counters {
 	r.DocumentVersion = m.DocumentVersion
 	r.AuditRecords = m.AuditRecords
 	r.RestartNonce = m.RestartNonce
-	r.LossyRestarts = m.LossyRestarts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2170,13 +2169,6 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LossyRestarts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossyRestarts))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.RestartNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestartNonce))
@@ -2849,9 +2841,6 @@ func (m *Counters) SizeVT() (n int) {
 	}
 	if m.RestartNonce != 0 {
 		n += 9
-	}
-	if m.LossyRestarts != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossyRestarts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6367,25 +6356,6 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestartNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossyRestarts", wireType)
-			}
-			m.LossyRestarts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LossyRestarts |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ const (
 	Accusation_ACCUSATION_NONE    Accusation = 0
 	Accusation_ACCUSATION_SILENT  Accusation = 1
 	Accusation_ACCUSATION_ORDERED Accusation = 2
+	// An operator says that the other region is down. The witness votes even if it holds a vote for that region too.
+	Accusation_ACCUSATION_CONFIRMED Accusation = 3
 )
 
 // Enum value maps for Accusation.
@@ -37,11 +39,13 @@ var (
 		0: "ACCUSATION_NONE",
 		1: "ACCUSATION_SILENT",
 		2: "ACCUSATION_ORDERED",
+		3: "ACCUSATION_CONFIRMED",
 	}
 	Accusation_value = map[string]int32{
-		"ACCUSATION_NONE":    0,
-		"ACCUSATION_SILENT":  1,
-		"ACCUSATION_ORDERED": 2,
+		"ACCUSATION_NONE":      0,
+		"ACCUSATION_SILENT":    1,
+		"ACCUSATION_ORDERED":   2,
+		"ACCUSATION_CONFIRMED": 3,
 	}
 )
 
@@ -181,17 +185,15 @@ type Charter struct {
 	Attempt uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The one life of the witness whose grants and votes count.
 	Witness uint64 `protobuf:"varint,4,opt,name=witness,proto3" json:"witness,omitempty"`
-	// The nonce of the directory's last whole restart that was confirmed.
+	// The nonce of the directory's last whole restart on unproved disks that was confirmed.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// An operator told the region to go on, and the other region has not been heard since.
 	Vouched bool `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// This region rules, and an operator's word stands in for the witness, which could not be had.
 	Alone bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
 	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
-	Lingering bool `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
-	// The directory's count of lossy restarts when it was last confirmed.
-	LossyRestarts uint64       `protobuf:"varint,9,opt,name=lossy_restarts,json=lossyRestarts,proto3" json:"lossy_restarts,omitempty"`
-	Reservation   *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Lingering   bool         `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
+	Reservation *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// A vouch ended a wait, and the doubt that the wait may have called for is yet to be agreed.
 	DoubtOwed     bool `protobuf:"varint,11,opt,name=doubt_owed,json=doubtOwed,proto3" json:"doubt_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -282,13 +284,6 @@ func (x *Charter) GetLingering() bool {
 		return x.Lingering
 	}
 	return false
-}
-
-func (x *Charter) GetLossyRestarts() uint64 {
-	if x != nil {
-		return x.LossyRestarts
-	}
-	return 0
 }
 
 func (x *Charter) GetReservation() *Reservation {
@@ -615,10 +610,6 @@ type Ask struct {
 	Accusation Accusation `protobuf:"varint,5,opt,name=accusation,proto3,enum=homeport.lease.Accusation" json:"accusation,omitempty"`
 	// The stamp of the witness's latest answer.
 	Echo *Stamp `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
-	// A stamp of the witness's from before the asker's quorum read, and what was true after that read.
-	Seen     *Stamp `protobuf:"bytes,7,opt,name=seen,proto3" json:"seen,omitempty"`
-	Present  bool   `protobuf:"varint,8,opt,name=present,proto3" json:"present,omitempty"`
-	Concedes bool   `protobuf:"varint,9,opt,name=concedes,proto3" json:"concedes,omitempty"`
 	// During a cut, the events that the region has yet to send. It decides nothing.
 	Backlog *uint64 `protobuf:"varint,30,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
 	// Nanoseconds for which the asker will hold a lease that is granted.
@@ -697,27 +688,6 @@ func (x *Ask) GetEcho() *Stamp {
 		return x.Echo
 	}
 	return nil
-}
-
-func (x *Ask) GetSeen() *Stamp {
-	if x != nil {
-		return x.Seen
-	}
-	return nil
-}
-
-func (x *Ask) GetPresent() bool {
-	if x != nil {
-		return x.Present
-	}
-	return false
-}
-
-func (x *Ask) GetConcedes() bool {
-	if x != nil {
-		return x.Concedes
-	}
-	return false
 }
 
 func (x *Ask) GetBacklog() uint64 {
@@ -831,15 +801,15 @@ type WitnessAnswer struct {
 	Replaces *uint64 `protobuf:"varint,5,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
 	// Both directories have registered this life.
 	Active bool `protobuf:"varint,6,opt,name=active,proto3" json:"active,omitempty"`
-	// The asker's highest attempt, and whether the witness holds a vote for it.
+	// The asker's highest attempt, and whether the witness holds a vote for it. It tells of no vote unless it believes the ask.
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Voted   bool   `protobuf:"varint,8,opt,name=voted,proto3" json:"voted,omitempty"`
+	// The asker is a waiting ruler, and may end its wait.
+	Confirmed bool `protobuf:"varint,12,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Nanoseconds since the other region last asked the witness for a lease. It decides nothing.
 	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// Nanoseconds until every lease that any life of the witness gave the other region is surely over.
 	Outstanding int64 `protobuf:"varint,11,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
-	// Nanoseconds, at most, since the asker was last present or the other region last conceded.
-	AccountedFor *int64 `protobuf:"varint,10,opt,name=accounted_for,json=accountedFor,proto3,oneof" json:"accounted_for,omitempty"`
 	// From the other region's latest ask.
 	OtherBacklog  *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -932,6 +902,13 @@ func (x *WitnessAnswer) GetVoted() bool {
 	return false
 }
 
+func (x *WitnessAnswer) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 func (x *WitnessAnswer) GetQuiet() int64 {
 	if x != nil {
 		return x.Quiet
@@ -942,13 +919,6 @@ func (x *WitnessAnswer) GetQuiet() int64 {
 func (x *WitnessAnswer) GetOutstanding() int64 {
 	if x != nil {
 		return x.Outstanding
-	}
-	return 0
-}
-
-func (x *WitnessAnswer) GetAccountedFor() int64 {
-	if x != nil && x.AccountedFor != nil {
-		return *x.AccountedFor
 	}
 	return 0
 }
@@ -1200,7 +1170,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xf5\x02\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xce\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1209,8 +1179,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\bR\avouched\x12\x14\n" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
-	"\tlingering\x18\b \x01(\bR\tlingering\x12%\n" +
-	"\x0elossy_restarts\x18\t \x01(\x04R\rlossyRestarts\x12=\n" +
+	"\tlingering\x18\b \x01(\bR\tlingering\x12=\n" +
 	"\vreservation\x18\n" +
 	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12\x1d\n" +
 	"\n" +
@@ -1231,7 +1200,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\x9e\x03\n" +
+	"\x04body\"\xbd\x02\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.homeport.lease.CharterR\acharter\x12\x18\n" +
@@ -1240,10 +1209,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"accusation\x18\x05 \x01(\x0e2\x1a.homeport.lease.AccusationR\n" +
 	"accusation\x12)\n" +
-	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12)\n" +
-	"\x04seen\x18\a \x01(\v2\x15.homeport.lease.StampR\x04seen\x12\x18\n" +
-	"\apresent\x18\b \x01(\bR\apresent\x12\x1a\n" +
-	"\bconcedes\x18\t \x01(\bR\bconcedes\x12\x1d\n" +
+	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12\x1d\n" +
 	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01\x12\x16\n" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
@@ -1255,7 +1221,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
-	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xd6\x03\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xb8\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1264,14 +1230,12 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\x04H\x00R\breplaces\x88\x01\x01\x12\x16\n" +
 	"\x06active\x18\x06 \x01(\bR\x06active\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x14\n" +
-	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
+	"\x05voted\x18\b \x01(\bR\x05voted\x12\x1c\n" +
+	"\tconfirmed\x18\f \x01(\bR\tconfirmed\x12\x14\n" +
 	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12 \n" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
-	"\raccounted_for\x18\n" +
-	" \x01(\x03H\x01R\faccountedFor\x88\x01\x01\x12(\n" +
-	"\rother_backlog\x18\x1e \x01(\x04H\x02R\fotherBacklog\x88\x01\x01B\v\n" +
+	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_accounted_forB\x10\n" +
 	"\x0e_other_backlog\"d\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
@@ -1290,12 +1254,13 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x15\n" +
 	"\x06far_up\x18\x05 \x01(\bR\x05farUp\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x19\n" +
-	"\blink_cut\x18\x0f \x01(\bR\alinkCut*P\n" +
+	"\blink_cut\x18\x0f \x01(\bR\alinkCut*j\n" +
 	"\n" +
 	"Accusation\x12\x13\n" +
 	"\x0fACCUSATION_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCUSATION_SILENT\x10\x01\x12\x16\n" +
-	"\x12ACCUSATION_ORDERED\x10\x02B3Z1tidewell.dev/homeport/internal/core/lease/leasepbb\x06proto3"
+	"\x12ACCUSATION_ORDERED\x10\x02\x12\x18\n" +
+	"\x14ACCUSATION_CONFIRMED\x10\x03B3Z1tidewell.dev/homeport/internal/core/lease/leasepbb\x06proto3"
 
 var (
 	file_internal_core_lease_leasepb_lease_proto_rawDescOnce sync.Once
@@ -1342,23 +1307,22 @@ var file_internal_core_lease_leasepb_lease_proto_depIdxs = []int32{
 	2,  // 12: homeport.lease.Ask.charter:type_name -> homeport.lease.Charter
 	0,  // 13: homeport.lease.Ask.accusation:type_name -> homeport.lease.Accusation
 	4,  // 14: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	4,  // 15: homeport.lease.Ask.seen:type_name -> homeport.lease.Stamp
-	4,  // 16: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 17: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
-	3,  // 18: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	4,  // 19: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 20: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
-	4,  // 21: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 22: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 23: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
-	4,  // 24: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 25: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
-	11, // 26: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 15: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 16: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
+	3,  // 17: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	4,  // 18: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 19: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
+	4,  // 20: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 21: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 22: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
+	4,  // 23: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 24: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
+	11, // 25: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_lease_leasepb_lease_proto_init() }

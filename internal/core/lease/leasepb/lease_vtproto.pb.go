@@ -56,7 +56,6 @@ func (m *Charter) CloneVT() *Charter {
 	r.Vouched = m.Vouched
 	r.Alone = m.Alone
 	r.Lingering = m.Lingering
-	r.LossyRestarts = m.LossyRestarts
 	r.Reservation = m.Reservation.CloneVT()
 	r.DoubtOwed = m.DoubtOwed
 	if len(m.unknownFields) > 0 {
@@ -209,9 +208,6 @@ func (m *Ask) CloneVT() *Ask {
 	r.Deaf = m.Deaf
 	r.Accusation = m.Accusation
 	r.Echo = m.Echo.CloneVT()
-	r.Seen = m.Seen.CloneVT()
-	r.Present = m.Present
-	r.Concedes = m.Concedes
 	r.Length = m.Length
 	if rhs := m.Backlog; rhs != nil {
 		tmpVal := *rhs
@@ -262,15 +258,12 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Active = m.Active
 	r.Attempt = m.Attempt
 	r.Voted = m.Voted
+	r.Confirmed = m.Confirmed
 	r.Quiet = m.Quiet
 	r.Outstanding = m.Outstanding
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
-	}
-	if rhs := m.AccountedFor; rhs != nil {
-		tmpVal := *rhs
-		r.AccountedFor = &tmpVal
 	}
 	if rhs := m.OtherBacklog; rhs != nil {
 		tmpVal := *rhs
@@ -478,11 +471,6 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
-	}
-	if m.LossyRestarts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossyRestarts))
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.Lingering {
 		i--
@@ -911,36 +899,6 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Concedes {
-		i--
-		if m.Concedes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.Present {
-		i--
-		if m.Present {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.Seen != nil {
-		size, err := m.Seen.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3a
-	}
 	if m.Echo != nil {
 		size, err := m.Echo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1129,15 +1087,20 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Confirmed {
+		i--
+		if m.Confirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Outstanding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outstanding))
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.AccountedFor != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AccountedFor))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Quiet != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Quiet))
@@ -1509,9 +1472,6 @@ func (m *Charter) SizeVT() (n int) {
 	if m.Lingering {
 		n += 2
 	}
-	if m.LossyRestarts != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossyRestarts))
-	}
 	if m.Reservation != nil {
 		l = m.Reservation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1710,16 +1670,6 @@ func (m *Ask) SizeVT() (n int) {
 		l = m.Echo.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Seen != nil {
-		l = m.Seen.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Present {
-		n += 2
-	}
-	if m.Concedes {
-		n += 2
-	}
 	if m.Length != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
 	}
@@ -1797,11 +1747,11 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	if m.Quiet != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Quiet))
 	}
-	if m.AccountedFor != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AccountedFor))
-	}
 	if m.Outstanding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outstanding))
+	}
+	if m.Confirmed {
+		n += 2
 	}
 	if m.OtherBacklog != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OtherBacklog))
@@ -2288,25 +2238,6 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lingering = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossyRestarts", wireType)
-			}
-			m.LossyRestarts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LossyRestarts |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
@@ -3157,82 +3088,6 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seen", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Seen == nil {
-				m.Seen = &Stamp{}
-			}
-			if err := m.Seen.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Present", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Present = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Concedes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Concedes = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Length", wireType)
@@ -3768,26 +3623,6 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccountedFor", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AccountedFor = &v
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Outstanding", wireType)
@@ -3807,6 +3642,26 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirmed = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherBacklog", wireType)

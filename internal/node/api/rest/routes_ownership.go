@@ -94,16 +94,17 @@ func (f *flag) UnmarshalJSON(value []byte) error {
 }
 
 type failover struct {
-	From        string `json:"from" enum:"east,west"`
-	ConfirmDown flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
-	DryRun      flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
+	From           string `json:"from" enum:"east,west"`
+	ConfirmDown    flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
+	WitnessStopped flag   `json:"witness_stopped,omitempty" doc:"With confirm_down, the operator's word that the witness is dead, or was restarted after the region went down. Needed if the witness cannot record the order."`
+	DryRun         flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
 }
 
 func postFailover(in *input) *pb.Request {
 	var body failover
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
-		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), DryRun: bool(body.DryRun)}}}
+		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun)}}}
 }
 
 func answerFailover(w http.ResponseWriter, _ *input, response *pb.Response) {

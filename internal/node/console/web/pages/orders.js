@@ -69,22 +69,26 @@ export function failover({ there }) {
     const plan = watch(() => post('failovers', { from: there, dry_run: true }).then(askDirectly).catch(problem => {
       throw Object.assign(problem, { uncertain: false });
     }), { everyMs: 3000, signal: open });
-    let down = false;
-    const onchange = ({ target }) => {
-      down = target.checked;
+    const words = {
+      confirm_down: `I have made sure that ${title(there)} is down, and not only cut off.`,
+      witness_stopped: `The witness is dead, or has been restarted since ${title(there)} went down. It is not only frozen or cut off.`,
+    };
+    const given = {};
+    const give = word => ({ target }) => {
+      given[word] = target.checked;
       redraw();
     };
-    const needsWord = () => plan.value?.needs_confirm_down === true;
+    const needed = () => Object.keys(words).filter(word => plan.value?.[`needs_${word}`] === true);
     return {
       name: `Take over from ${title(there)}`,
       verb: 'Take over',
       phrase: `take over from ${there}`,
       body: () => [
         shown(plan, dryRun),
-        needsWord() && h('label.check', h('input', { type: 'checkbox', checked: down, onchange }), `I have made sure that ${title(there)} is down, and not only cut off.`),
+        needed().map(word => h('label.check', h('input', { type: 'checkbox', checked: given[word] === true, onchange: give(word) }), words[word])),
       ],
-      ready: () => Boolean(plan.fresh) && (down || !needsWord()),
-      act: () => follow('failovers', { from: there, confirm_down: down && needsWord() }, open),
+      ready: () => Boolean(plan.fresh) && needed().every(word => given[word]),
+      act: () => follow('failovers', { from: there, ...Object.fromEntries(needed().map(word => [word, given[word] === true])) }, open),
     };
   });
 }
