@@ -64,6 +64,7 @@ const (
 	TopicFarRead    Topic = 20 // reads passed on over the link
 	TopicRepair     Topic = 30 // values that a replica cannot read, from either region
 	TopicGap        Topic = 31 // entries that a replica's log has lost to damage
+	TopicLeaseRaft  Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -77,6 +78,9 @@ const (
 	LaneReads
 	LaneBulk
 )
+
+// ForCallers reports whether a lane carries callers' requests and answers, which nothing in the core bounds.
+func (l Lane) ForCallers() bool { return l == LaneCalls || l == LaneReads }
 
 // Lane returns the lane that the topic travels on.
 func (t Topic) Lane() Lane {

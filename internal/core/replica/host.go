@@ -124,6 +124,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	}
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
+	m.Handle(machine.TopicLeaseRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)

@@ -11,7 +11,7 @@ import (
 // batchBytes is the size at which a batch goes without waiting for the end of the turn.
 const batchBytes = 1 << 20
 
-// link gathers all groups' messages to one peer into batches.
+// link gathers all shards' messages to one peer into batches.
 type link struct {
 	batch   []byte
 	due     machine.Instant // when the batch must go, or zero for the end of this turn
@@ -20,6 +20,11 @@ type link struct {
 
 func (p *peer) send(e envelope) {
 	if !p.heard {
+		return
+	}
+	if e.group == DirectoryGroup {
+		// Each renewal of the lease needs a quorum of the directory, so its messages never queue behind shards' entries.
+		p.host.m.Send(p.address, machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.life), e))
 		return
 	}
 	var due machine.Instant

@@ -26,6 +26,7 @@ var topicNames = [...]string{
 	machine.TopicRollCall:   "roll_call",
 	machine.TopicFarBody:    "far_body",
 	machine.TopicFarRead:    "far_read",
+	machine.TopicLeaseRaft:  "lease_raft",
 }
 
 // known folds the topics of later versions into one, to bound the labels.
