@@ -35,10 +35,10 @@ type Machine interface {
 
 	// After runs f on the loop once d has passed.
 	After(d time.Duration, f func())
-	// Soon runs f on the loop after the events that have already arrived. Work that is put off
-	// until then is done once for all of them, which is how batches form without waiting.
+	// Soon runs f on the loop after the events that have already arrived, unless those are more of callers'
+	// than one turn takes. Work that is put off until then is done once for all of them, which is how batches form without waiting.
 	Soon(f func())
-	// Post runs f on the loop. Safe from any goroutine; it never blocks.
+	// Post runs f on the loop for a caller, so other events may overtake it. Safe from any goroutine; it never blocks.
 	Post(f func())
 	// Go runs work, which may block, off the loop, and then done on the loop.
 	Go(work, done func())

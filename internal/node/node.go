@@ -80,7 +80,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	n.core.Store(running)
 	n.registry.MustRegister(&gauges{process: p, core: running})
-	err = n.serve(ctx, running)
+	err = n.serve(ctx, running, p.YieldToLoop)
 	p.Close(func() { err = errors.Join(err, running.Close()) })
 	return err
 }
@@ -135,7 +135,7 @@ func (n *node) debt() int {
 }
 
 // serve answers clients until ctx ends or a listener fails.
-func (n *node) serve(ctx context.Context, running *core.Core) error {
+func (n *node) serve(ctx context.Context, running *core.Core, yield func()) error {
 	httpListener, err := n.listen("http", n.HTTP)
 	if err != nil {
 		return err
@@ -152,8 +152,8 @@ func (n *node) serve(ctx context.Context, running *core.Core) error {
 	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers
 
 	failed := make(chan error, 2)
-	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()
-	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener}) }()
+	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener, Yield: yield}) }()
+	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener, Yield: yield}) }()
 	n.log.Info("started", "cluster", n.Cluster, "region", n.config.Region, "peer", n.Peer, "http", n.HTTP, "grpc", n.config.GRPC,
 		"data", n.config.Data, "memory", n.config.Memory.String(), "peer_tls", n.keys != nil, "client_tls", n.clientTLS())
 	select {

@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/quiet"
 )
 
 // RunWitness is the witness's process. It returns when ctx ends.
@@ -30,14 +31,15 @@ func RunWitness(ctx context.Context, c Common) error {
 		return err
 	}
 	defer listener.Close()
-	if config := b.forClients(); config != nil {
-		listener = tls.NewListener(listener, config)
-	}
 	p, err := b.startProcess(0)
 	if err != nil {
 		return err
 	}
 	defer p.Close(func() {})
+	listener = quiet.Listener{Listener: listener, Yield: p.YieldToLoop}
+	if config := b.forClients(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
 	var w *witness.Witness
 	p.Call(func() { w = witness.New(p) })
 

@@ -32,7 +32,7 @@ var mutants = []mutant{
 	},
 	{
 		"tell the loop of a real sync before it is done",
-		[]edit{{"../machine/process/workers.go", "work()\n\t\tw.loop.Post(done)", "w.loop.Post(done)\n\t\twork()"}},
+		[]edit{{"../machine/process/workers.go", "work()\n\t\tw.loop.Soon(done)", "w.loop.Soon(done)\n\t\twork()"}},
 		catcher{"internal/machine/process", "TestDoneWaitsForWork"},
 	},
 	{

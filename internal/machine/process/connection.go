@@ -95,10 +95,10 @@ func (c *connection) receive() {
 			c.route.used.Store(true)
 		}
 		t.metrics.topic(f.topic).countReceived(f)
-		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body})
+		t.loop.post(event{from: &c.peer, topic: f.topic, body: f.body, forCallers: c.lane.ForCallers()})
 		ahead += f.weight()
 		if ahead > readAheadBytes {
-			t.loop.Call(func() {})
+			t.loop.call(func() {}, c.lane.ForCallers())
 			ahead = 0
 		}
 	}

@@ -15,17 +15,24 @@ type event struct {
 	from  *machine.Sender
 	topic machine.Topic
 	body  []byte
+	// forCallers is set on what callers can cause in any amount: their requests, here or passed on by another node.
+	forCallers bool
 }
 
-// loop takes turns. Each runs all the events that had arrived when it began, then the timers that
-// are due, so neither can starve the other. The queue is bounded by those who feed it: connections
-// stop reading, and the API stops admitting.
+// callersTime is how long a turn gives to callers' events, if its own work took less.
+const callersTime = 2 * time.Millisecond
+
+// loop takes turns. Each runs all of the process's own events that had arrived when it began, then the timers that are
+// due, and then callers' events for a limited time. So none can starve the others, and a heartbeat waits for one
+// turn's worth of callers, however many there are. The queues are bounded by those who feed them: connections stop
+// reading, and the API stops admitting.
 type loop struct {
 	mutex    sync.Mutex
 	arrived  []event
 	asleep   bool
 	stopping bool
 
+	precedence
 	wake    chan struct{}
 	stopped chan struct{}
 	metrics *metrics
@@ -33,6 +40,7 @@ type loop struct {
 	// The rest belongs to the loop's goroutine.
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
+	backlog   []event // of callers' events
 	busy      time.Duration
 	alarm     *clock.Alarm
 	alarmAt   machine.Instant
@@ -40,6 +48,7 @@ type loop struct {
 
 func newLoop(metrics *metrics) (l *loop, err error) {
 	l = &loop{wake: make(chan struct{}, 1), stopped: make(chan struct{}), metrics: metrics}
+	l.expectAt(never)
 	l.alarm, err = clock.NewAlarm(func() { signal(l.wake) })
 	return l, err
 }
@@ -52,16 +61,18 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (l *loop) Post(f func()) { l.post(event{run: f}) }
+func (l *loop) Post(f func()) { l.post(event{run: f, forCallers: true}) }
 func (l *loop) Soon(f func()) { l.post(event{run: f}) }
 
 // Call runs f on the loop and waits for it, unless the process closes first.
-func (l *loop) Call(f func()) {
+func (l *loop) Call(f func()) { l.call(f, true) }
+
+func (l *loop) call(f func(), forCallers bool) {
 	done := make(chan struct{})
-	l.Post(func() {
+	l.post(event{forCallers: forCallers, run: func() {
 		f()
 		close(done)
-	})
+	}})
 	select {
 	case <-done:
 	case <-l.stopped:
@@ -91,6 +102,7 @@ func (l *loop) LoopBusy() time.Duration { return l.busy }
 func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
+	defer l.expectAt(never)
 	var events []event
 	for {
 		began := clock.Now()
@@ -104,36 +116,61 @@ func (l *loop) run() {
 		}
 
 		for _, e := range events {
-			if e.run != nil {
-				e.run()
-			} else if receive := l.receivers[e.topic]; receive != nil {
-				receive(*e.from, e.body)
+			if e.forCallers {
+				l.backlog = append(l.backlog, e)
+			} else {
+				l.deliver(e)
 			}
 		}
 		clear(events)
 		for l.timers.next() <= began {
 			l.timers.take()()
 		}
+		now := l.serveCallers(began)
 
-		now := clock.Now()
 		l.busy += now.Sub(began)
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
 		l.rest(now)
 	}
 }
 
+func (l *loop) deliver(e event) {
+	if e.run != nil {
+		e.run()
+	} else if receive := l.receivers[e.topic]; receive != nil {
+		receive(*e.from, e.body)
+	}
+}
+
+// serveCallers ends a turn that began at some instant, and returns the time.
+func (l *loop) serveCallers(began machine.Instant) machine.Instant {
+	now, served := clock.Now(), 0
+	for until := now.Add(max(callersTime, now.Sub(began))); served < len(l.backlog) && now < until; now = clock.Now() {
+		l.deliver(l.backlog[served])
+		served++
+	}
+	if clear(l.backlog[:served]); served < len(l.backlog) {
+		l.backlog = l.backlog[served:]
+	} else {
+		l.backlog = l.backlog[:0]
+	}
+	return now
+}
+
 // rest returns once there may be something to do.
 func (l *loop) rest(now machine.Instant) {
-	due := l.timers.next()
+	due := min(l.timers.next(), now.Add(longestRest))
 	l.mutex.Lock()
-	idle := len(l.arrived) == 0 && due > now && !l.stopping
+	idle := len(l.arrived)+len(l.backlog) == 0 && due > now && !l.stopping
 	l.asleep = idle
 	l.mutex.Unlock()
 	if !idle {
+		l.expectAt(now)
 		return
 	}
+	l.expectAt(due)
 	// Setting the alarm is a system call, so one that will ring in time is left alone.
-	if due != never && (l.alarmAt <= now || due < l.alarmAt) {
+	if l.alarmAt <= now || due < l.alarmAt {
 		l.alarmAt = due
 		l.alarm.Set(due)
 	}

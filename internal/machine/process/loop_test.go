@@ -81,6 +81,44 @@ func TestEventsAndTimersDoNotStarveEachOther(t *testing.T) {
 	<-rang
 }
 
+func TestAHeartbeatOvertakesABacklogOfCallers(t *testing.T) {
+	p := start(t, "east-0", machine.East)
+	served, servedFirst := 0, make(chan int, 1)
+	p.Call(func() {
+		p.Handle(machine.TopicPulse, func(machine.Sender, []byte) { servedFirst <- served })
+		p.Post(func() { p.Send(p.self.Peer, machine.TopicPulse, nil) })
+		for range 200 {
+			p.Post(func() { time.Sleep(callersTime); served++ })
+		}
+	})
+	if n := <-servedFirst; n > 100 {
+		t.Errorf("it waited for %d of 200 callers, each of which takes a whole turn's time", n)
+	}
+	p.Call(func() {})
+	if served != 200 {
+		t.Errorf("a later call overtook %d callers", 200-served)
+	}
+}
+
+func TestCallersWaitWhileTheLoopIsLate(t *testing.T) {
+	p := start(t, "east-0", machine.East)
+	went := make(chan struct{})
+	p.Call(func() {}) // Nothing is expected of it before its first turn.
+	p.Call(func() {
+		time.Sleep(longestRest + 2*mostLateness)
+		go func() { p.YieldToLoop(); close(went) }()
+		select {
+		case <-went:
+			t.Error("a caller went on")
+		case <-time.After(mostLateness):
+		}
+	})
+	<-went
+	p.close()
+	time.Sleep(longestRest + 2*mostLateness)
+	p.YieldToLoop() // A loop that has stopped is never late.
+}
+
 func TestNoPostIsLost(t *testing.T) {
 	p := start(t, "east-0", machine.East)
 	var callers sync.WaitGroup

@@ -1,8 +1,9 @@
 // Package process is the real machine.Machine: a loop on one goroutine, the machine's clock, and TCP.
 //
 // Invariants:
-//   - Callbacks run one at a time. Posts and messages run in the order they arrived; timers in the
-//     order they fall due, and never early.
+//   - Callbacks run one at a time. Timers run in the order they fall due, and never early. Posts and messages run
+//     in the order they arrived, except that the process's own events may overtake those of its callers.
+//   - Callers run only while the loop is on time (precedence.go).
 //   - Nothing on the loop waits for the network. What cannot be queued is dropped and counted.
 //   - A message reaches its receiver only from a process of the same cluster and shard count, whose
 //     site may speak on that topic and, with TLS, is the site in its certificate.

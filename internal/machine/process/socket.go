@@ -19,6 +19,7 @@ type socket struct {
 	net.Conn
 	stream *quiet.Stream
 	writes prometheus.Counter
+	yield  func() // called after each read while the other end is a stranger
 
 	mutex     sync.Mutex // TLS also writes when it reads an alert or a new key
 	gathering bool       // false during the handshake
@@ -29,7 +30,12 @@ func newSocket(tcp *net.TCPConn, writes prometheus.Counter) *socket {
 	return &socket{Conn: tcp, stream: quiet.NewStream(tcp), writes: writes}
 }
 
-func (s *socket) Read(p []byte) (int, error) { return s.stream.Read(p) }
+func (s *socket) Read(p []byte) (int, error) {
+	if s.yield != nil {
+		defer s.yield()
+	}
+	return s.stream.Read(p)
+}
 
 func (s *socket) gather() {
 	s.mutex.Lock()

@@ -113,7 +113,9 @@ func (t *transport) accept() {
 		handshakes <- struct{}{}
 		t.running.Go(func() {
 			c := t.newConnection(socket)
+			c.socket.yield = t.loop.YieldToLoop // anyone may dial this port, and a handshake is a millisecond of work
 			err := t.admit(c)
+			c.socket.yield = nil
 			<-handshakes
 			if err != nil {
 				c.close()

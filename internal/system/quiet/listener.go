@@ -3,13 +3,18 @@ package quiet
 import "net"
 
 // Listener accepts TCP connections that are read and written quietly.
-type Listener struct{ net.Listener }
+type Listener struct {
+	net.Listener
+	// Yield, if set, is called after each read and before each write, and may block. A quiet call never gives up its
+	// thread, so this is the one place where a connection that is never idle can be made to.
+	Yield func()
+}
 
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if tcp, ok := accepted.(*net.TCPConn); ok {
-		return conn{tcp, NewStream(tcp)}, nil
+		return conn{tcp, NewStream(tcp), l.Yield}, nil
 	}
 	return accepted, err
 }
@@ -17,7 +22,19 @@ func (l Listener) Accept() (net.Conn, error) {
 type conn struct {
 	net.Conn
 	stream *Stream
+	yield  func()
 }
 
-func (c conn) Read(p []byte) (int, error)  { return c.stream.Read(p) }
-func (c conn) Write(p []byte) (int, error) { return c.stream.Write(p) }
+func (c conn) Read(p []byte) (int, error) {
+	if c.yield != nil {
+		defer c.yield()
+	}
+	return c.stream.Read(p)
+}
+
+func (c conn) Write(p []byte) (int, error) {
+	if c.yield != nil {
+		c.yield()
+	}
+	return c.stream.Write(p)
+}
