@@ -47,9 +47,18 @@ func (s *stream) markOutbox() {
 	}
 }
 
+// askMarks runs at every pulse. A node with a replica that has no mark asks each time, since the only one may be
+// with a leader that is about to die.
 func (mr *Mirror) askMarks() {
+	asked, lacking := mr.m.Now(), false
+	for _, k := range mr.copies {
+		lacking = lacking || k.received.reached.at == 0
+	}
+	if !lacking && asked.Sub(mr.marksAsked) < marksPeriod {
+		return
+	}
 	shards, _ := mr.placed()
-	asked := mr.m.Now()
+	mr.marksAsked = asked
 	for _, address := range sharers(mr.geography.Near(), shards) {
 		if address != mr.m.Self().Peer {
 			mr.near.Ask(address, &mirrorpb.MarksQuestion{}, asked.Add(marksPeriod), func(a *mirrorpb.MarksAnswer) { mr.takeMarks(a, asked) })

@@ -62,10 +62,11 @@ type Mirror struct {
 	// CallRoll has the shards that this node leads find out whether they still do.
 	CallRoll func()
 
-	copies  map[uint32]*marks // of the shards on this node
-	streams []*stream         // by shard number
-	peers   []*peer
-	readers readers
+	marksAsked machine.Instant
+	copies     map[uint32]*marks // of the shards on this node
+	streams    []*stream         // by shard number
+	peers      []*peer
+	readers    readers
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[replica.GroupID]machine.Instant
 	bodies      bodies
@@ -94,7 +95,7 @@ func New(m machine.Machine, geography directory.Geography, holder lease.Holder, 
 		m.After(rollCallLead, mr.pulse)
 	})
 	machine.Every(m, probePeriod, mr.probe)
-	machine.Every(m, marksPeriod, mr.askMarks)
+	machine.Every(m, pulsePeriod, mr.askMarks)
 	return mr
 }
 
