@@ -50,7 +50,9 @@ func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.C
 	}
 	p.unanswered = append(p.unanswered, pending{call, done})
 	p.machine.Post(func() {
-		p.core.Submit(actor, []*pb.Request{request.CloneVT()}, func(response *pb.Response) { c.answer(p, call, response) })
+		p.machine.Aside(func() {
+			p.core.Submit(actor, []*pb.Request{request.CloneVT()}, func(response *pb.Response) { c.answer(p, call, response) })
+		})
 	})
 	return call
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
@@ -78,7 +80,7 @@ func (p *process) region() pb.Region { return p.peer.Site.Region() }
 
 func (r *run) config(p *process) core.Config {
 	c := core.Config{
-		FS: p.disk.mount(), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
+		FS: p.disk.mount(func(op errorfs.Op) { r.checkLoopDoesNotWait(p, op) }), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, VouchAfter: r.vouchAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,

@@ -45,8 +45,10 @@ func (d *disk) setFree(bytes uint64) {
 // synced returns what a power loss would leave. It keeps none of the rest.
 func (d *disk) synced() *vfs.MemFS { return d.files.CrashClone(vfs.CrashCloneCfg{}) }
 
-func (d *disk) mount() vfs.FS {
+// mount shows every operation to watch, before it is made.
+func (d *disk) mount(watch func(errorfs.Op)) vfs.FS {
 	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		watch(op)
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
 			return errorfs.ErrInjected

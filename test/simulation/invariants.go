@@ -3,10 +3,13 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/limits"
@@ -171,4 +174,12 @@ func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)
 		receive(from, body)
 		t.p.relaying = false
 	})
+}
+
+// checkLoopDoesNotWait fails the run if a node that has started uses its disk on the loop. Any such operation may take
+// seconds on a real machine, and the node's heartbeats and leases would wait as long.
+func (r *run) checkLoopDoesNotWait(p *process, op errorfs.Op) {
+	if p.core != nil && p.machine.OnLoop() && !p.machine.Dead() {
+		r.failf("%s's loop waited for %s:\n%s", p.name, op.Path, debug.Stack())
+	}
 }

@@ -45,6 +45,7 @@ func (s *Service) logAudit(r *pb.AuditRecord) {
 }
 
 // listAudit returns a page of the trail, newest first. A cursor is the number of the last record given.
+// It blocks, and is safe from any goroutine.
 func (s *state) listAudit(r *pb.ListAuditRequest) (*pb.ListAuditResponse, error) {
 	before := uint64(math.MaxUint64)
 	if r.Cursor != "" {

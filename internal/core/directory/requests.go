@@ -28,11 +28,19 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	case *pb.Request_ListCredentials:
 		reply(&pb.Response{Body: &pb.Response_ListCredentials{ListCredentials: st.listCredentials()}})
 	case *pb.Request_ListAudit:
-		if page, err := s.state.listAudit(r.ListAudit); err != nil {
-			reply(refusal(err))
-		} else {
-			reply(&pb.Response{Body: &pb.Response_ListAudit{ListAudit: page}})
-		}
+		var page *pb.ListAuditResponse
+		var err error
+		state := s.state
+		s.m.Compute(func() { page, err = state.listAudit(r.ListAudit) }, func() {
+			switch {
+			case s.steward != st: // its keys may have been replaced during the read
+				reply(refusal(ErrNotLeader))
+			case err != nil:
+				reply(refusal(err))
+			default:
+				reply(&pb.Response{Body: &pb.Response_ListAudit{ListAudit: page}})
+			}
+		})
 	case *pb.Request_ChangeNode:
 		c := r.ChangeNode
 		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), acknowledge,

@@ -31,6 +31,8 @@ type Group struct {
 	wrote  uint64      // the sync that covers its last write
 	acked  position    // the last acknowledgement given: the leader's term, and an index
 
+	readBacks []*readBack // for followers, while it leads
+
 	rosterSync uint64 // the sync that records that the roster is committed
 
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied

@@ -68,7 +68,7 @@ func (g *Group) endLeadership() {
 	if g.lead != nil {
 		g.failBarriers()
 		g.endOutgoing()
-		g.lead = nil
+		g.lead, g.readBacks = nil, nil
 	}
 }
 
@@ -212,6 +212,9 @@ func (g *Group) tendLeadership() bool {
 	if lacking && g.host.now%heartbeatEvery == 0 {
 		g.node.Tick()
 		g.touch()
+	}
+	if !lacking {
+		g.readBacks = nil
 	}
 	if !g.status.Leading {
 		g.yieldToSource()

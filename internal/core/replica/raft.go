@@ -26,7 +26,7 @@ func (g *Group) startRaft() {
 	g.wrote = g.host.syncer.request()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      raftID(g.host.name),
-		Storage: raftStorage{g.log, g.roster()},
+		Storage: raftStorage{g.log, g, g.roster()},
 		Applied: g.applied.Index,
 		Logger:  raftLogger{},
 
@@ -67,6 +67,7 @@ func (g *Group) step(m *raftpb.Message) {
 // raftStorage is a log together with the roster that Raft starts from.
 type raftStorage struct {
 	*raftLog
+	group  *Group
 	roster *replicapb.Roster
 }
 

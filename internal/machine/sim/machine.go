@@ -179,11 +179,16 @@ func (m *Machine) Compute(work, done func()) { m.offLoop(0, work, m.ComputeTime,
 
 func (m *Machine) offLoop(before time.Duration, work func(), after time.Duration, done func()) {
 	m.schedule(m.world.Between(0, before), func() {
-		m.working = true
-		work()
-		m.working = false
+		m.Aside(work)
 		m.schedule(m.world.Between(0, after), done)
 	})
+}
+
+// Aside runs f now, as a worker or a caller's goroutine would.
+func (m *Machine) Aside(f func()) {
+	m.working = true
+	f()
+	m.working = false
 }
 
 // OnLoop reports whether what runs now is this machine's loop, and not one of its workers or a caller.
