@@ -1,37 +1,58 @@
 package packing
 
-import "sync"
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
 
-// leastGainPercent is what a new dictionary must save, since every one is kept for ever.
-const leastGainPercent = 4
+const (
+	// leastGainPercent is what a new dictionary must save, since every one stays on the disk for ever.
+	leastGainPercent = 4
+	// mostParsed bounds the dictionaries in a node's memory, at about 100 KB each. A tenant that keeps changing the
+	// style of its documents can have any number made. One that is dropped is parsed again when a record needs it.
+	mostParsed = 128
+)
 
 // Library has a node's shards use the same dictionaries wherever that costs little. One that is in
 // constant use stays in the processor's cache, and then a document unpacks in half the time.
 // The zero value is empty. It is safe from any goroutine.
 type Library struct {
 	mu sync.Mutex
-	// parsed goes by all of a dictionary's bytes, since only a shard sees to it that its IDs differ.
-	parsed map[string]*Dictionary
+	// parsed has the oldest first. It goes by all of a dictionary's bytes, since only a shard sees to it that its IDs differ.
+	parsed []*Handle
 	// favourite is the last that was trained here and clearly beat the one before.
 	favourite *Dictionary
 }
 
-// Parse is like the package's, but returns one dictionary for the same bytes.
-func (l *Library) Parse(stored []byte) (*Dictionary, error) {
+// Handle refers to a parsed dictionary, for as long as the library keeps that in memory.
+type Handle struct{ dictionary atomic.Pointer[Dictionary] }
+
+// Dictionary returns nil once the library has dropped it.
+func (h *Handle) Dictionary() *Dictionary { return h.dictionary.Load() }
+
+// Parse is like the package's, but returns one dictionary for the same bytes. Only the handle should be kept.
+func (l *Library) Parse(stored []byte) (*Dictionary, *Handle, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if d := l.parsed[string(stored)]; d != nil {
-		return d, nil
+	for _, h := range l.parsed {
+		if d := h.Dictionary(); bytes.Equal(d.stored, stored) {
+			return d, h, nil
+		}
 	}
-	d, err := Parse(stored)
+	d, err := Parse(bytes.Clone(stored)) // or it would keep alive the larger buffer that the bytes are part of
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if l.parsed == nil {
-		l.parsed = map[string]*Dictionary{}
+	if len(l.parsed) == mostParsed {
+		l.parsed[0].dictionary.Store(nil)
+		l.parsed = slices.Delete(l.parsed, 0, 1)
 	}
-	l.parsed[string(stored)] = d
-	return d, nil
+	h := &Handle{}
+	h.dictionary.Store(d)
+	l.parsed = append(l.parsed, h)
+	return d, h, nil
 }
 
 // Improve returns a dictionary that is clearly better than the current one for documents like these,

@@ -188,8 +188,23 @@ func TestALibrarySharesADictionaryOnlyAmongLikeDocuments(t *testing.T) {
 	if other := l.Improve(first, contacts(1, 200)); other == nil || other == first {
 		t.Error("unlike documents got no dictionary of their own")
 	}
-	one, _ := l.Parse(first.Bytes())
-	if again, _ := l.Parse(bytes.Clone(first.Bytes())); one == nil || again != one {
+	one, _, _ := l.Parse(first.Bytes())
+	if again, _, _ := l.Parse(bytes.Clone(first.Bytes())); one == nil || again != one {
 		t.Error("a dictionary is in memory twice")
+	}
+}
+
+func TestALibraryKeepsOnlySoManyDictionaries(t *testing.T) {
+	var l packing.Library
+	var handles []*packing.Handle
+	for seed := range uint64(200) {
+		_, handle, err := l.Parse(packing.Train(orders(seed, 2)).Bytes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		handles = append(handles, handle)
+	}
+	if handles[0].Dictionary() != nil || handles[len(handles)-1].Dictionary() == nil {
+		t.Error("of 200 dictionaries, the first should have been dropped and the last kept")
 	}
 }

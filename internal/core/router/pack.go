@@ -10,7 +10,8 @@ import (
 //
 //   - A small commit that a client brings to its leader is packed by the goroutine that brought it.
 //   - A large commit is packed by a worker, and only once it is admitted, so that a flood which is shed costs little.
-//   - A small commit from another node is packed on the loop, since waking a worker would cost more.
+//   - A small commit from another node is packed on the loop, since waking a worker would cost more,
+//     unless the dictionary must first be read.
 const (
 	mostPackedOnArrival = 16 << 10
 	// The loop never packs a large document, because it could have to wait for an encoder that workers hold.
@@ -39,7 +40,7 @@ func (r *Router) pack(j *job, s *shard.Shard, done func()) bool {
 	commit := j.GetRequest().GetCommit()
 	switch {
 	case commit == nil || j.packed != nil:
-	case commit.SizeVT() <= mostPackedOnLoop:
+	case commit.SizeVT() <= mostPackedOnLoop && s.PacksFromMemory():
 		j.packed = s.Pack(commit)
 	default:
 		var packed *shard.PackedCommit

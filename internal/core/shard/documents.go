@@ -22,11 +22,13 @@ const sentDictionaries = 8
 // dictionaries are those that a shard has found in its own store, as they were needed.
 type dictionaries struct {
 	// found is replaced, never changed, and has the latest first. One that is lost to a race is found again.
-	found   atomic.Pointer[[]*packing.Dictionary]
+	found atomic.Pointer[[]*packing.Handle]
+	// current is the one that was last packed with. It is kept even if the library drops it.
+	current atomic.Pointer[packing.Dictionary]
 	library *packing.Library // the node's
 }
 
-func (ds *dictionaries) all() []*packing.Dictionary {
+func (ds *dictionaries) all() []*packing.Handle {
 	if found := ds.found.Load(); found != nil {
 		return *found
 	}
@@ -38,15 +40,17 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 	if id == 0 {
 		return nil, nil
 	}
-	found := s.dictionaries.all()
-	if i := slices.IndexFunc(found, func(d *packing.Dictionary) bool { return d.ID() == id }); i >= 0 {
-		return found[i], nil
+	for _, h := range s.dictionaries.all() {
+		if d := h.Dictionary(); d != nil && d.ID() == id {
+			return d, nil
+		}
 	}
-	d, err := s.dictionaries.library.Parse(s.get(s.dictionaryKey(id)))
+	d, handle, err := s.dictionaries.library.Parse(s.get(s.dictionaryKey(id)))
 	if err != nil {
 		return nil, fmt.Errorf("dictionary %08x: %w", id, err)
 	}
-	s.dictionaries.found.Store(new(append([]*packing.Dictionary{d}, found...)))
+	found := append([]*packing.Handle{handle}, s.dictionaries.all()...)
+	s.dictionaries.found.Store(new(slices.DeleteFunc(found, func(h *packing.Handle) bool { return h.Dictionary() == nil })))
 	return d, nil
 }
 

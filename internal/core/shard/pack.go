@@ -36,12 +36,27 @@ func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
 // currentDictionary returns nil if the shard has none, or cannot read it. Documents then stay plain.
 func (s *Shard) currentDictionary() *packing.Dictionary {
 	v := s.behind.Load()
-	if !v.ready {
-		return nil
+	d, inMemory := s.dictionaryInMemory(v)
+	if !inMemory {
+		src := source{keys: v.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
+		d, _ = src.dictionary(v.dictionary)
+		s.dictionaries.current.Store(d)
 	}
-	src := source{keys: v.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
-	d, _ := src.dictionary(v.dictionary)
 	return d
+}
+
+func (s *Shard) dictionaryInMemory(v *view) (_ *packing.Dictionary, inMemory bool) {
+	if !v.ready || v.dictionary == 0 {
+		return nil, true
+	}
+	d := s.dictionaries.current.Load()
+	return d, d != nil && d.ID() == v.dictionary
+}
+
+// PacksFromMemory reports whether Pack would leave the disk alone.
+func (s *Shard) PacksFromMemory() bool {
+	_, inMemory := s.dictionaryInMemory(s.behind.Load())
+	return inMemory
 }
 
 // Takes reports whether this replica would propose a write to the tenant, as of a moment ago. It is only a hint
