@@ -152,6 +152,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 
 	wasSilent := !p.heard
 	p.noteMessage(h.now)
+	p.lastPulse = h.now
 	p.update(true, pulse.Hears == h.m.Self().Life)
 	if wasSilent {
 		p.pulse()

@@ -12,11 +12,14 @@ const (
 	shortestHiccup = pulseEvery + 2
 	longestHiccup  = 2 * second
 	unsteadyFor    = 300 * second
+
+	longestWithoutPulse = 3 * second / 2
 )
 
 // punctuality is a peer's record.
 type punctuality struct {
 	lastHeard     ticks
+	lastPulse     ticks
 	unsteadyUntil ticks
 }
 
@@ -34,9 +37,12 @@ func (r *punctuality) overdue(now ticks) bool {
 	return now-r.lastHeard > steadyDownAfter
 }
 
-// hear notes a message other than a pulse. That keeps a peer up, but only a pulse can bring it up.
+// hear notes a message other than a pulse. That keeps a peer up for a while, but only a pulse can bring it up.
+//
+// Pulses share their connection with the lease and with the directory's Raft messages. If that one is stuck while
+// entries still arrive by theirs, the peer must count as down soon enough for another to renew the lease.
 func (p *peer) hear() {
-	if p.heard {
+	if p.heard && p.host.now-p.lastPulse <= longestWithoutPulse {
 		p.noteMessage(p.host.now)
 	}
 }
