@@ -163,10 +163,12 @@ func (j *applyJob) finish() {
 	}
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
-		g.host.applying += j.took
 	}
 	g.log.release(g.applied.Index)
-	g.state.Applied(j.batch)
+	began := g.host.m.Now()
+	if g.state.Applied(j.batch); g.lead != nil {
+		g.host.applying += j.took + g.host.m.Now().Sub(began)
+	}
 	g.sortKeys()
 	g.finishTurn()
 	g.host.saveLargest()
