@@ -73,6 +73,23 @@ func TestANodeThatWakesFromAPauseKnowsThatItIsBehind(t *testing.T) {
 	c.eventually("it is ready again", follower.core.Ready)
 }
 
+// For a moment it believes that it leads, and that its followers are up.
+func TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord(t *testing.T) {
+	c := newCluster(t)
+	leader, _, other := c.withAFollower()
+	c.starve(leader, machine.TopicPulse, machine.TopicRaft)
+	c.Run(10 * time.Millisecond) // so that nothing is waiting for it
+	leader.machine.Pause()
+	c.Run(2 * time.Second)
+	c.doAt(other, put("acme", "a", "2", ""))
+	c.Run(4 * time.Second)
+	leader.machine.Resume()
+	for range 20 {
+		equal(c, "readiness", leader.core.Ready(), false)
+		c.Run(50 * time.Millisecond)
+	}
+}
+
 func TestANodeThatIsCutOffFromItsPeersServesNoOldRecords(t *testing.T) {
 	c := newCluster(t)
 	leader, _, other := c.withAFollower()

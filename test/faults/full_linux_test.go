@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -47,6 +48,68 @@ func TestAFillingDisk(t *testing.T) {
 	r.must(east, read(westShop, "note", r.write(west, westShop).Token))
 
 	r.makeRoom("east")
+	full()
+	r.writesAll(east, allTenants(east)...)
+	r.finishUnharmed()
+}
+
+// writeNoise puts records of 384 KiB that do not compress.
+func (r *run) writeNoise(records int) {
+	noise := make([]byte, 384<<10)
+	for i := range records {
+		_, _ = rand.Read(noise)
+		r.write(east, eastShop, put(fmt.Sprint("noise-", i), fmt.Sprintf(`{"noise":"%s"}`, base64.StdEncoding.EncodeToString(noise))))
+	}
+}
+
+// A node returns on an old disk, which has room for the shard only in place of the old replica.
+func TestAShardThatDoesNotFitTwiceIsSent(t *testing.T) {
+	if !inNamespace(t) {
+		return
+	}
+	// The shard takes about 50 MiB and then 75, with its outbox. Of the spare room, 16 MiB are kept from snapshots.
+	const victim, spare = "east-2", 56 << 20
+	r := start(t, local.Options{Shards: 1, Memory: "256MiB"})
+	r.writeNoise(50)
+	restart := r.kill(victim)
+	r.saveDisks(victim)
+	restart()
+	r.ready(victim)
+	r.writeNoise(30) // more than the Raft log keeps
+
+	restart = r.rollBack(victim)
+	r.mountSmallDisk(victim)
+	r.cluster.Must(fill(r.ballast(victim)[0], spare))
+	restart()
+	r.ready(victim)
+	if log := r.cluster.LogTail(victim, 10_000); !strings.Contains(log, "the disk cannot hold both") {
+		t.Errorf("the shard fitted twice:\n%s", log)
+	}
+	r.finishUnharmed()
+}
+
+func TestDeletesEmptyAFullDisk(t *testing.T) {
+	if !inNamespace(t) {
+		return
+	}
+	const records, spare = 60, 16 << 20
+	r := startOnSmallDisks(t)
+	r.writeNoise(records)
+	r.settled()
+
+	full := r.Fault("fill", "east")
+	for _, path := range r.ballast("east") {
+		r.cluster.Must(fill(path, spare))
+	}
+	r.until(east, r.newWrite(eastShop), "has a full disk", func(c *history.Call) bool { return c.Code() == pb.Code_CODE_DISK_FULL })
+	for i := range records {
+		if call := r.Ask(east, r.newWrite(eastShop, remove(fmt.Sprint("noise-", i)))); call.Code() == pb.Code_CODE_DISK_FULL {
+			t.Fatalf("a delete was refused: %v", call)
+		}
+	}
+	r.status(east, "has room on every disk", func(s *pb.StatusResponse) bool {
+		return !strings.Contains(strings.Join(s.Alarms, "\n"), "the disk of ")
+	})
 	full()
 	r.writesAll(east, allTenants(east)...)
 	r.finishUnharmed()

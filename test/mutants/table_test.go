@@ -173,7 +173,7 @@ var mutants = []mutant{
 	{
 		"believe a leader that no majority follows",
 		[]edit{{"replica/current.go", "proof.by = min(proof.by, reachedByMost(instants))", "_ = instants"}},
-		catcher{"internal/core", "TestANodeThatIsCutOffFromItsPeersServesNoOldRecords"},
+		catcher{"internal/core", "TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord"},
 	},
 	{
 		"call a replica current that has not applied what is committed",

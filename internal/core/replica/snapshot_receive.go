@@ -108,10 +108,9 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 	in.chunks++
 	in.bytes += int64(len(chunk.Pairs))
 	in.deadline = h.now + transferTimeout
-	switch {
-	case in.builder != nil:
+	if in.builder != nil {
 		g.writeChunk(in, chunk)
-	default:
+	} else {
 		g.rehearse(in, chunk)
 	}
 }

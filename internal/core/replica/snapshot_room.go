@@ -80,6 +80,7 @@ func (g *Group) endRehearsal(in *incoming) {
 	g.abortIncoming()
 	g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
 	if verdict == replicapb.Reply_MORE && g.redundant() {
+		g.host.warnOfRoomAt = g.host.now + transferTimeout // by when the disk has been measured again
 		g.former.needless = true
 		g.erase("the disk cannot hold both it and the snapshot that replaces it")
 	}
