@@ -29,3 +29,29 @@ func TestADeletedKeyLeavesTheDiskWithinTwoDays(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewDeletesFreeRoomOnAFullDisk(t *testing.T) {
+	for name, disk := range map[string]vfs.DiskUsage{
+		"large": {TotalBytes: 100 << 30, AvailBytes: 1 << 30},
+		"small": {TotalBytes: 400 << 20, AvailBytes: 4 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			s := newSubject(t, 1, fs)
+			puts, deletes := enginetest.Edit{Pairs: map[string][]byte{}}, enginetest.Edit{Pairs: map[string][]byte{}}
+			for i := range 1000 {
+				if puts.Pairs[record(i)] = s.value(1000); i%25 == 0 {
+					deletes.Pairs[record(i)] = nil
+				}
+			}
+			s.save(puts)
+			before := s.space.current.Load().size
+			fs.TestingSetDiskUsage(disk)
+			s.save(deletes)
+			s.compact()
+			if freed := before - s.space.current.Load().size; freed < 30_000 {
+				t.Fatalf("deleting 40,000 bytes freed %d", freed)
+			}
+		})
+	}
+}
