@@ -28,6 +28,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Proving the link before a move](proving-the-link.md): one echoed clock, and the window that no design closes
 - [Zeros that were not true](zeros-that-were-not-true.md): lower bounds, and three ways to ask a region that is cut off
 - [A region comes back](a-region-comes-back.md): reads that are passed on, the loops behind an outage, and a simulator that charges for work
+- [Ready means current](ready-means-current.md): one proof that expires, for probes, reads, lists and alarms
+- [A snapshot outruns the log](a-snapshot-outruns-the-log.md): catching up under load, a shard that does not fit twice, and deletes on a full disk
 - [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
 
 ## Speed and size

@@ -104,6 +104,13 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P6 | give a stranded write a token of no key | the simulator, in its first 20 seeds |  |
 | P6 | call a token invalid whose key was lost | core: `TestATokenWhoseKeyWasLostIsLostAndNotInvalid` |  |
 | P6 | trust credentials again without asking the other region | core: `TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile` |  |
+| P6 | believe a leader that no majority follows | core: `TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord` | later |
+| P6 | call a replica current that has not applied what is committed | core: `TestAReplicaThatFallsBehindSaysSoAndPassesItsReadsOn` |  |
+| P6 | read from a replica that is not current | core: `TestANodeThatWakesFromAPauseKnowsThatItIsBehind` |  |
+| P6 | trim the log that a follower needs | replica: `TestOneSnapshotIsEnoughUnderLoad` |  |
+| P6 | let the log outrun a snapshot | The same |  |
+| P1 | give up a replica for room while only one other is current | replica: `TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole` |  |
+| P1 | give up a replica for room before its replacement has been read | The same |  |
 | P6 | trust the credentials on old disks in a cut | core: `TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor` |  |
 | P6 | acknowledge a revocation that a node lacks | the simulator, in its first 20 seeds |  |
 | P1, P6 | [fourteen in the store's files](../test/mutants/store_test.go): missing syncs, ignored errors and checksums | segments: `TestFaults`, and `TestDamageToAnyByteOfAManifestIsNoticed` | The second came later, when random damage no longer caught an unchecked manifest |
