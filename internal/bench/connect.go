@@ -65,29 +65,30 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 	if strings.HasPrefix(east.HTTP, "http://") { // as one on the same machine may be, in front of nodes with TLS
 		tls = nil
 	}
-	web := newHTTPTarget(east.HTTP, west.HTTP, layout.Token, tls)
-	meters := map[string]*scraper{
-		east.Name: newScraper(web.client, []clusterfile.Node{east}), west.Name: newScraper(web.client, []clusterfile.Node{west}),
+	http, err := layout.HTTPClient()
+	if err != nil {
+		return nil, err
 	}
+	meters := map[string]*scraper{east.Name: newScraper(http, []clusterfile.Node{east}), west.Name: newScraper(http, []clusterfile.Node{west})}
 	c.GatewayMeter = func(ctx context.Context) map[string]float64 {
+		defer http.CloseIdleConnections()
 		used := map[string]float64{}
 		for name, gateway := range meters {
 			used[name], _ = gateway.meter(ctx)
 		}
 		return used
 	}
-	if c.Buyers = web; plainHTTP {
-		return web.client.CloseIdleConnections, nil
+	if plainHTTP {
+		ctx, disconnect := context.WithCancel(context.Background())
+		c.Buyers = httpTarget{pb.East: newPool(ctx, east.HTTP, layout.Token, tls), pb.West: newPool(ctx, west.HTTP, layout.Token, tls)}
+		return disconnect, nil
 	}
 	buyers, err := client.New(client.Config{East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls})
 	if err != nil {
 		return nil, err
 	}
 	c.Buyers = buyers
-	return func() {
-		buyers.Close()
-		web.client.CloseIdleConnections()
-	}, nil
+	return func() { buyers.Close() }, nil
 }
 
 // openFaults makes sure that the workload's faults can be made, before the load takes its time.

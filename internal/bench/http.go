@@ -1,59 +1,132 @@
 package bench
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
+
+// mostConnections is the size of a pool. A request that finds them all busy waits, and that counts in its latency.
+const mostConnections = 512
 
 // httpTarget sends a buyer's gets, lists and commits as any program could: each is one request of HTTP/1.1 on a
 // pooled connection, to the gateway of the buyer's region, with no retry. It turns the answers back into what the Go
 // client would have returned, so that they are checked in the same way.
-type httpTarget struct {
-	client        *http.Client
-	urls          [pb.West + 1]string
-	authorization []string
-}
+//
+// It does not use net/http's client, which passes each request through three goroutines: with that, the generator
+// fell behind before the gateway did.
+type httpTarget [pb.West + 1]*pool
 
-func newHTTPTarget(east, west, token string, security *tls.Config) *httpTarget {
-	transport := &http.Transport{TLSClientConfig: security, MaxIdleConnsPerHost: 4096, DisableCompression: true}
-	return &httpTarget{
-		client: &http.Client{Transport: transport}, urls: [...]string{pb.East: east, pb.West: west}, authorization: []string{"Bearer " + token},
+func (h httpTarget) Send(call client.Call) {
+	p, sent := h[call.Prefer], httpCall{call, time.Now().Add(call.Timeout)}
+	select {
+	case p.calls <- sent:
+	default:
+		go p.serve(sent)
 	}
 }
 
-func (h *httpTarget) Send(call client.Call) {
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), call.Timeout)
-		defer cancel()
+type httpCall struct {
+	client.Call
+	deadline time.Time
+}
+
+// pool is the connections to one gateway. Each belongs to a goroutine.
+type pool struct {
+	ctx            context.Context
+	address, token string
+	security       *tls.Config
+	calls          chan httpCall
+	size           atomic.Int32
+}
+
+func newPool(ctx context.Context, url, token string, security *tls.Config) *pool {
+	_, address, _ := strings.Cut(url, "://")
+	return &pool{ctx: ctx, address: address, token: token, security: security, calls: make(chan httpCall)}
+}
+
+// serve makes a call and then further ones on a connection of its own, or waits for a connection if the pool is full.
+func (p *pool) serve(call httpCall) {
+	if p.size.Add(1) > mostConnections {
+		p.size.Add(-1)
+		p.calls <- call
+		return
+	}
+	c := &httpConnection{pool: p}
+	defer c.close()
+	for {
 		result := client.Result{Region: call.Prefer, Attempts: 1}
-		if err := h.exchange(ctx, call.Request, &result); err != nil {
+		if err := c.exchange(call, &result); err != nil {
+			c.close()
 			result.Response, result.Err = nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
 			result.Err.OutcomeUnknown = call.Request.Writes()
 		}
 		call.Done(result)
-	}()
+		select {
+		case call = <-p.calls:
+		case <-p.ctx.Done():
+			return
+		}
+	}
 }
 
-func (h *httpTarget) exchange(ctx context.Context, request *pb.Request, result *client.Result) error {
-	header := http.Header{"Authorization": h.authorization}
-	method, path, body := translate(request, header)
-	sent, err := http.NewRequestWithContext(ctx, method, h.urls[result.Region]+"/v1/tenants/"+request.Tenant()+path, bytes.NewReader(body))
-	if err != nil {
+type httpConnection struct {
+	*pool
+	conn     net.Conn // nil until it is needed
+	reader   *bufio.Reader
+	request  []byte
+	lastUsed time.Time // as the deadline of that call
+}
+
+func (c *httpConnection) close() {
+	if c.conn != nil {
+		_ = c.conn.Close() // Nothing is left to be sent.
+		c.conn = nil
+	}
+}
+
+// open connects afresh if there is no connection, or if the gateway may be about to close this one as idle.
+func (c *httpConnection) open(deadline time.Time) (err error) {
+	if deadline.Sub(c.lastUsed) > limits.IdleTime/2 {
+		c.close()
+	}
+	if c.lastUsed = deadline; c.conn == nil {
+		if dialer := (&net.Dialer{Deadline: deadline}); c.security == nil {
+			c.conn, err = dialer.DialContext(c.ctx, "tcp", c.address)
+		} else {
+			c.conn, err = (&tls.Dialer{NetDialer: dialer, Config: c.security}).DialContext(c.ctx, "tcp", c.address)
+		}
+		if err != nil {
+			return err
+		}
+		c.reader = bufio.NewReaderSize(c.conn, 16<<10)
+	}
+	return c.conn.SetDeadline(deadline)
+}
+
+func (c *httpConnection) exchange(call httpCall, result *client.Result) error {
+	if err := c.open(call.deadline); err != nil {
 		return err
 	}
-	sent.Header, sent.GetBody = header, nil // or net/http would repeat a write that has a key, unseen
-	answer, err := h.client.Transport.RoundTrip(sent)
+	c.request = c.appendRequest(c.request[:0], call.Request)
+	if _, err := c.conn.Write(c.request); err != nil {
+		return err
+	}
+	answer, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
 		return err
 	}
@@ -62,46 +135,56 @@ func (h *httpTarget) exchange(ctx context.Context, request *pb.Request, result *
 	if _, err := io.ReadFull(answer.Body, content); err != nil {
 		return err
 	}
+	if answer.Close {
+		c.close()
+	}
 	result.Unconfirmed = answer.Header.Get("Homeport-Unconfirmed") != ""
 	if answer.StatusCode == http.StatusOK {
-		result.Response, err = responseOf(request, answer.Header, content)
+		result.Response, err = responseOf(call.Request, answer.Header, content)
 	} else {
 		result.Err, err = refusalOf(answer.Header, content)
 	}
 	return err
 }
 
-// translate returns the rest of a request's path after its tenant, and adds its headers.
-func translate(request *pb.Request, header http.Header) (method, path string, body []byte) {
-	if token := request.Token(); token != "" {
-		header["Homeport-After"] = []string{token}
+func (p *pool) appendRequest(b []byte, request *pb.Request) []byte {
+	method, path, body := translate(request)
+	b = fmt.Appendf(b, "%s /v1/tenants/%s%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", method, request.Tenant(), path, p.address, p.token)
+	header := func(name, value string) {
+		if value != "" {
+			b = fmt.Appendf(b, "%s: %s\r\n", name, value)
+		}
 	}
-	if get := request.GetGet(); get != nil {
-		return http.MethodGet, "/records/" + get.Key, nil
+	header("Homeport-After", request.Token())
+	if commit := request.GetCommit(); commit != nil {
+		header("Content-Length", strconv.Itoa(len(body)))
+		header("Idempotency-Key", commit.IdempotencyKey)
+		header("If-Match", commit.Ops[0].IfMatch)
+		if commit.Ops[0].IfAbsent {
+			header("If-None-Match", "*")
+		}
 	}
-	if list := request.GetList(); list != nil {
+	return append(append(b, "\r\n"...), body...)
+}
+
+// translate returns the rest of a request's path after its tenant. The generator's commits of several records have only puts without conditions.
+func translate(request *pb.Request) (method, path string, body []byte) {
+	switch list, ops := request.GetList(), request.GetCommit().GetOps(); {
+	case list != nil:
 		return http.MethodGet, fmt.Sprintf("/records?prefix=%s&limit=%d", list.Prefix, list.Limit), nil
-	}
-	commit := request.GetCommit()
-	header["Idempotency-Key"] = []string{commit.IdempotencyKey}
-	if len(commit.Ops) > 1 { // which the generator makes only of puts without conditions
+	case len(ops) == 0:
+		return http.MethodGet, "/records/" + request.GetGet().GetKey(), nil
+	case len(ops) > 1:
 		body = []byte(`{"ops":[`)
-		for _, op := range commit.Ops {
+		for _, op := range ops {
 			body = fmt.Appendf(body, `{"put":%q,"value":%s},`, op.Key, op.Value)
 		}
 		return http.MethodPost, "/commits", append(body[:len(body)-1], "]}"...)
+	case len(ops[0].Value) == 0:
+		return http.MethodDelete, "/records/" + ops[0].Key, nil
+	default:
+		return http.MethodPut, "/records/" + ops[0].Key, ops[0].Value
 	}
-	op := commit.Ops[0]
-	if op.IfMatch != "" {
-		header["If-Match"] = []string{op.IfMatch}
-	}
-	if op.IfAbsent {
-		header["If-None-Match"] = []string{"*"}
-	}
-	if len(op.Value) == 0 {
-		return http.MethodDelete, "/records/" + op.Key, nil
-	}
-	return http.MethodPut, "/records/" + op.Key, op.Value
 }
 
 func responseOf(request *pb.Request, header http.Header, content []byte) (*pb.Response, error) {
