@@ -63,6 +63,10 @@ func build(under string, flags ...string) (string, error) {
 	}
 	root := filepath.Dir(string(bytes.TrimSpace(module)))
 	dir := filepath.Join(root, "bin", under)
+	// Planted bugs are tried side by side, and in one folder each would run whichever binary was built last.
+	if _, overlay, planted := strings.Cut(os.Getenv("GOFLAGS"), "-overlay="); planted && overlay != "" {
+		dir = filepath.Join(filepath.Dir(overlay), under)
+	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}

@@ -4,6 +4,33 @@ var simulator = catcher{"test/simulation", "TestSeeds"}
 
 // journal/planted-bugs.md says which of these the tests at first missed.
 var mutants = []mutant{
+	// The gateway
+	{
+		"forward the requests of a rotated secret with the new one",
+		[]edit{{"../gateway/callers.go", "c.byHash[hash] = &caller{token, ", "for _, old := range c.byHash {\nif old.credential.Tenant == told.GetTenant() {\nold.token = token\n}\n}\nc.byHash[hash] = &caller{token, "}},
+		catcher{"test/gateway", "TestCallersShareConnectionsAndNothingElse"},
+	},
+	{
+		"hold a write that a cut makes impossible",
+		[]edit{{"router/job.go", "e.LinkCut = r.Lease.Standing().LinkCut", "e.LinkCut = false"}},
+		catcher{"test/gateway", "TestWritesThatACutMakesImpossibleAreNotHeld"},
+	},
+	{
+		"take a death for a cut",
+		[]edit{{"lease/sighting.go", "case !k.witnessUp(now):", "case true:"}},
+		catcher{"test/gateway", "TestCallersWithoutRetriesGoThroughATakeover"},
+	},
+	{
+		"go on holding a write whose caller has hung up",
+		[]edit{{"../gateway/upstream.go", "Gone: gone,", ""}},
+		catcher{"test/gateway", "TestCallersWithoutRetriesGoThroughATakeover"},
+	},
+	{
+		"send a Go client from its gateway to the nodes",
+		[]edit{{"../gateway/upstream.go", "routes.ViaGateway = true", "routes.ViaGateway = false"}},
+		catcher{"test/gateway", "TestEveryKindOfClientIsServedOverTLS"},
+	},
+
 	// P1 Saved
 	{
 		"answer before the fsync",
