@@ -72,6 +72,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 
 - [HTTP without re-encoding](http-without-re-encoding.md): one path for HTTP and gRPC, and documents byte for byte
 - [Trusting credentials for a few seconds](trusting-credentials.md): a revoked token at a node that restarted, froze or was cut off
+- [A gateway without a secret](a-gateway-without-a-secret.md): many callers on one connection, and telling a cut from a death
+- [Serving the fleet](serving-the-fleet.md): hundreds of quiet processes, with gateways and without
 - [Signing tokens](signing-tokens.md): a key that travels in the log, and the token that nobody can judge
 - [The console](the-console.md): showing the other region without needing it, and no framework
 - [Backups from outside](backups-from-outside.md): a tenant at one moment, with nothing held open for it
