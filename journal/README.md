@@ -19,6 +19,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [A stranded entry stays where it is](stranded-entries-stay-in-place.md): the rejoin and the ledger, with no side channel
 - [Closing a large item](closing-a-large-item.md): a replay that stalled its neighbours, and not for the reason that we guessed
 - [A replay undoes nothing](a-replay-undoes-nothing.md): telling a later write from equal bytes, stranded tenants, and items too large to show
+- [One write, one fate](one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
+- [What a caller cannot see](what-a-caller-cannot-see.md): tokens after old disks, losses that left the list, and misspelt headers
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
