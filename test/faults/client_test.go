@@ -50,7 +50,7 @@ func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 	c.Must(c.Start("east"))
 	harness.Eventually(t, "West knows of the loss", func() error {
 		if _, err := homeport.In(west).Get(ctx, eastShop, "note", client.After(lost.Token)); !errors.Is(err, client.ErrLost) {
-			return fmt.Errorf("the lost token gave %v", err)
+			return fmt.Errorf("the lost token gave %q, not lost", client.Code(err).Name())
 		}
 		return nil
 	})
