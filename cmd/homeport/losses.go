@@ -24,10 +24,10 @@ says what to check first. With --json, each row names all the tenants that may b
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {
 		losses, err := s.client.Losses(s.ctx)
-		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "TENANTS", "CLEARED BY", "ID")
+		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID", "TENANTS")
 		for _, loss := range losses {
 			if w := loss.Window; *all || !loss.Cleared {
-				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, someNames(loss.Tenants), loss.ClearedBy, loss.Id)
+				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy, loss.Id, someNames(loss.Tenants))
 			}
 		}
 		return table.end("No possible loss awaits an operator.", err)
