@@ -38,9 +38,12 @@ A prototype first asked for an ordinary vote for 1.5 s, and only then put the wo
 
 The prototype also let a ruler on *unproved* disks resume after any time away, since the witness's vote shows that its charter is the latest. We left that out. The vote says nothing of its shards, and the other region is not there to say.
 
-## A mistake that we found on the way
+## Mistakes that we found on the way
 
 A `vouch` used to stand in for the witness only if the witness was out of reach. But a witness that holds a vote for each region is in reach and grants nothing, so there a `vouch` did nothing. It now always lets a ruler grant its own lease, which is what the model had allowed all along.
+
+We made one of our own too. The witness at first refused to confirm a restarted ruler while the deposed region's leases lingered, though a confirmation gives no lease. Every test passed.
+A planted bug that had stopped being caught showed it: its story no longer got as far as the confirmation.
 
 ## What still needs an operator
 

@@ -198,6 +198,23 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
+// East never waits, so it owes no doubt. West must not take East's lease to show that there was no takeover.
+func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	c.sever()
+	forgotten := c.takeOverFromFrozen(west, nil)
+	c.kill(west)
+	c.thaw(east)
+	c.Run(5 * time.Second)
+	c.must(east, vouch("region"))
+	c.epochOfAWrite(east, "acme")
+	c.restartWith(west, nil)
+	c.reunite()
+	c.demandHigherEpochs(east, forgotten)
+}
+
 // Neither region is waiting when they meet, so only the vouches can call for the doubt.
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
 	c := newCluster(t, twoSites)

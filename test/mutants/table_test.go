@@ -433,7 +433,7 @@ var mutants = []mutant{
 	{
 		"trust a vouch to rule out a forgotten takeover",
 		[]edit{{"lease/keeper.go", " || k.charter.GetVouched(),", ","}},
-		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch"},
+		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
 	},
 	{
 		"let a vouch cancel a doubt",
@@ -447,7 +447,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep a vote that a late ask may release",
-		[]edit{{"lease/amend.go", "return &amendment{charter: c, what: \"confirmed by the witness\"}", "c.Voted = k.charter.GetVoted()\nreturn &amendment{charter: c}"}},
+		[]edit{{"lease/amend.go", "return &amendment{charter: c, what: \"confirmed by the witness\"}", "c.Voted = k.charter.GetVoted()\nreturn &amendment{charter: c, word: true}"}},
 		catcher{"internal/core", "TestALateAskReleasesTheVoteOfARulerThatTheWitnessHasConfirmed"},
 	},
 	{

@@ -179,5 +179,5 @@ func (l *life) opposed(now machine.Instant, r pb.Region) bool {
 func (l *life) confirms(now machine.Instant, r pb.Region, c *leasepb.Charter) bool {
 	s, other := l.side(r), l.side(r.Other())
 	holdsVote := c.GetReign().Rules(r) && s.voted && s.attempt == c.GetAttempt()
-	return holdsVote && l.heeds(c) && !l.opposed(now, r) && now.Sub(max(s.asked, other.asked)) < briefAbsence
+	return holdsVote && l.heeds(c) && !other.voted && now.Sub(max(s.asked, other.asked)) < briefAbsence
 }
