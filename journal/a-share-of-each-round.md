@@ -42,7 +42,7 @@ A quarter of the peak, a cut of 40 s, and 249,000 events. Steady write p99 was 1
 | A stale return after 55 s of 10,000 writes a second: seconds until both ledgers are whole | failed, 80, 81 | 35, 31, 34 |
 | Write p99 in the 90 s after that return, where 12 to 18 ms came before | failed, 25, 24 | 43, 37, 38 |
 
-The run that failed ended with "the regions did not converge", with a minute's patience after the load. We did not keep its logs, so we do not know whether it was slow or stuck.
+The run that failed ended with "the regions did not converge", with a minute's patience after the load. We did not keep its logs, so we do not know whether it was slow or stuck. [We looked again](the-run-that-did-not-converge.md), and it was very probably slow.
 
 **The aim of 1.5 times the steady p99 is missed, by both.** A drain costs about three times, and the share makes the bad time shorter and no milder. For stranded writes it is shorter
 and rougher. Even 64 entries a round doubled the p99, and the reads' too, so a smaller share would not meet the aim. We suspect checkpoints, and the token reads that cross the link meanwhile, but have not shown it.
