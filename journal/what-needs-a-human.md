@@ -7,7 +7,7 @@ restarted while a third was dead. A replica that had started compared logs with 
 stopped East's directory, and West, which had restarted too, waited for East to confirm it. `TestEveryProcessRestartsButOne` showed it.
 
 We listed every state that waits for an operator, and asked of each for two runs that the waiting nodes cannot tell apart, and that demand different things of them.
-[The runbook](../docs/runbooks/needs-a-human.md) has those that remain. The ones about leases are argued in [an earlier entry](what-no-design-can-do.md). This one is about the missing machine.
+[The runbook](../docs/runbooks/needs-a-human.md) has those that remain. The ones about leases are argued in [two](what-no-design-can-do.md) other [entries](a-survivor-needs-no-human.md). This one is about the missing machine.
 
 ## The two runs
 
