@@ -1,6 +1,8 @@
 package hostile
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/frames"
@@ -54,6 +57,7 @@ func TestAttacks(t *testing.T) {
 		}},
 		{"large commits", func(a *assault) { a.flood(4, a.tokens[hog], pause, batch(2, largeCommit(hog))) }},
 		{"large commits across the link", func(a *assault) { a.flood(4, a.tokens[visitor], pause, batch(2, largeCommit(visitor))) }},
+		{"commits that delete one large record many times", repeatedDeletes},
 		{"commits of many tiny operations", tinyOperations},
 		{"requests that swell as they are decoded", swellingRequests},
 		{"idle strangers", idleStrangers},
@@ -203,6 +207,23 @@ func failingCommit() *pb.Request {
 	}
 	ops[largeRecords-1].IfMatch = "another"
 	return commit(hog, ops...)
+}
+
+// repeatedDeletes sends 5 KB that has each replica keep 576 MiB to undo it, and then puts the records back.
+func repeatedDeletes(a *assault) {
+	var deletes []*pb.Request
+	for i := range largeRecords {
+		deletes = append(deletes, commit(hog, slices.Repeat([]*pb.Op{{Key: fmt.Sprint("large-", i)}}, largeRecords)...))
+	}
+	a.flood(1, a.tokens[hog], time.Minute, batch(1, deletes...))
+	<-a.ctx.Done()
+	for i := range largeRecords {
+		for ctx := context.WithoutCancel(a.ctx); ; {
+			if _, err := a.operator.Put(ctx, hog, fmt.Sprint("large-", i), largeDocument()); !errors.Is(err, client.ErrOverloaded) {
+				break
+			}
+		}
+	}
 }
 
 // swellingRequests sends lists of empty items, which take two bytes each on the wire. Most are in orders that the tokens do not allow.

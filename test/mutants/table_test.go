@@ -73,6 +73,31 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},
 	},
 	{
+		"show a batch before the loop has committed it",
+		[]edit{{"shard/workspace.go", "s.state, s.keys = from.CloneVT(), s.bank(from)", "s.state, s.keys = from, s.bank(from)"}},
+		simulator,
+	},
+	{
+		"apply on, however far checkpoints are behind",
+		[]edit{{"replica/apply.go", "if g.awaitsCheckpoints() {", "if false {"}},
+		catcher{"internal/core/replica", "TestAGroupIsHeldWhileCheckpointsAreBehind"},
+	},
+	{
+		"read the log back on the loop",
+		[]edit{{"replica/readback.go", "if lo >= g.log.firstRecent() || lo <= g.log.head.BaseIndex {", "if true {"}},
+		simulator,
+	},
+	{
+		"let callers run while the loop is late",
+		[]edit{{"../machine/process/precedence.go", "for p.late() {", "for false {"}},
+		catcher{"internal/machine/process", "TestCallersWaitWhileTheLoopIsLate"},
+	},
+	{
+		"serve callers' backlog before a heartbeat",
+		[]edit{{"../machine/process/loop.go", "if e.forCallers {", "if false {"}},
+		catcher{"internal/machine/process", "TestAHeartbeatOvertakesABacklogOfCallers"},
+	},
+	{
 		"cut the Raft log back without a checkpoint",
 		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.applied.Index {", "if false {"}, {"replica/retire.go", "g.log.carryForward(through, g.saved)", ""}},
 		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},

@@ -7,19 +7,21 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A write's cost is estimated from the request, but a commit of 24 conditions has 500 bytes and may make every
-// replica read 24 MiB, and then fail. Nobody can tell beforehand, so its tenant pays afterwards.
+// A write's cost is estimated from the request, but a commit of 24 deletes has 300 bytes and may make every
+// replica read 24 MiB, and keep as much to undo it. Nobody can tell beforehand, so its tenant pays afterwards.
 const (
-	// A write that read leastUnpaidBytes more than it was charged for is costly.
+	// A write's cost pays for storing its documents twice, as records and in the outbox, and for reading and keeping
+	// as much that it replaces. A write that took leastUnpaidBytes more than that is costly.
+	bytesPaidFor     = 4 * bytesPerCost
 	leastUnpaidBytes = 512 << 10
-	// Its tenant then rests for some ten times as long as the reading held the loop.
+	// Its tenant then rests for some ten times as long as the work held its shard.
 	restPerByte = 4 * time.Nanosecond
 	// For probationTime it has only probationAllowance under way, or one write. A rest alone would let it
 	// send a whole window of them each time that it ended.
 	probationTime      = 30 * time.Second
 	probationAllowance = 24
-	// The first costly writes come before any has been paid for. A window of them once held a leader's loop for
-	// so long that it lost its followers. So the writes under way from each of a tenant's two queues may be able to
+	// The first costly writes come before any has been paid for. A window of them would hold their shard for
+	// seconds, and take a gigabyte. So the writes under way from each of a tenant's two queues may be able to
 	// read no more than this.
 	mostMayRead = 2 * limits.OverwrittenBytes
 )
@@ -27,9 +29,9 @@ const (
 // probation is the state of a tenant that has lately made a costly write.
 type probation struct{ restsUntil, ends machine.Instant }
 
-// Settle is told how many bytes of records a write made its shard read. It comes before End.
-func (p Pass) Settle(read int) {
-	unpaid := read - int(p.cost)*bytesPerCost
+// Settle is told how many bytes a write made its shard read and write. It comes before End.
+func (p Pass) Settle(bytes int) {
+	unpaid := bytes - int(p.cost)*bytesPaidFor
 	if unpaid < leastUnpaidBytes {
 		return
 	}

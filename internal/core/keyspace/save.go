@@ -13,6 +13,16 @@ func (s *Space) Unsealed() int {
 	return s.open().committed.size
 }
 
+// Unsaved is like Unsealed, for all the changes that the engine does not have yet.
+func (s *Space) Unsaved() (bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.layers {
+		bytes += l.committed.size
+	}
+	return bytes
+}
+
 // Seal makes a checkpoint of what is committed, for Save. It is the writer's to call, between batches.
 func (s *Space) Seal() {
 	s.mu.Lock()

@@ -75,7 +75,7 @@ func (g *Group) nextJob() *applyJob {
 	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled {
 		return nil
 	}
-	if g.id != DirectoryGroup && g.host.checkpointsBehind() {
+	if g.awaitsCheckpoints() {
 		g.applySoon()
 		return nil
 	}

@@ -87,6 +87,13 @@ func (h *Host) checkpointsBehind() bool {
 	return h.store.Unsaved() > mostUnsavedShares*unsavedShare(h.config.MemoryBytes)
 }
 
+// awaitsCheckpoints reports whether the group may apply nothing until memory is freed. One that has little of that memory
+// goes on, so that one tenant's bulk writes hold only its own shard. All such together can take one share more.
+func (g *Group) awaitsCheckpoints() bool {
+	h := g.host
+	return g.id != DirectoryGroup && h.checkpointsBehind() && g.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
+}
+
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
 	if h.store.Unsaved() > unsavedShare(h.config.MemoryBytes) && !h.saving {
@@ -95,7 +102,7 @@ func (h *Host) saveLargest() {
 			h.save(g)
 		}
 	}
-	if len(h.unapplied) > 0 && !h.checkpointsBehind() {
+	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.awaitsCheckpoints() }) {
 		h.turnSoon()
 	}
 }

@@ -61,6 +61,18 @@ func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
 	c.settle()
 }
 
+func TestAQuietGroupIsNotHeldForABusyOnesCheckpoints(t *testing.T) {
+	c := running(t, 3, 2)
+	slow := c.node("c")
+	c.Run(time.Duration(longestUnsaved+3*second) * tick)
+	slow.syncTime = time.Hour
+	for !slow.host.checkpointsBehind() {
+		c.await("the busy group's writes", time.Second, c.burst(0, 10))
+	}
+	c.await("the quiet group's write", time.Second, c.burst(1, 1))
+	c.await("the slow node to apply it", time.Second, func() bool { return slow.lists[1].length == len(c.history[1]) })
+}
+
 func TestALeaderWhoseReadHangsGivesWay(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")

@@ -28,7 +28,7 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 		tenant = "creations by " + j.Actor
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, shard.MayRead(request)})
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, s.MayRead(request)})
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
@@ -46,7 +46,7 @@ func (c *candidate) Admit(pass admission.Pass) {
 		return
 	}
 	r.propose(j, c.shard, func(result shard.Result) {
-		pass.Settle(result.ReadBytes)
+		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
 	})
 }

@@ -31,6 +31,7 @@ type change struct {
 	restated    bool   // the state changed, beyond the ends of the logs
 	interrupted bool   // the records were, at some point, unfit to show
 	switched    bool   // a re-seed put the other bank in use
+	written     int    // bytes, of records and of the items of series
 	logged      uint64 // bytes, if leading
 	drafts      []*tenant
 	appended    [][]byte
@@ -114,10 +115,10 @@ func (c *change) command(data []byte) {
 	if d := command.Delivery; d != nil {
 		c.deliver(d.Term, d.Offset)
 	}
-	fetched := c.fetched
+	fetched, written := c.fetched, c.written
 	r := c.execute(&command)
 	if c.awaited {
-		r.Term, r.ReadBytes = ownership.Term(c.account.Term), c.fetched-fetched
+		r.Term, r.ReadBytes, r.WrittenBytes = ownership.Term(c.account.Term), c.fetched-fetched, c.written-written
 		c.results = append(c.results, result{command.Id, r})
 	}
 }

@@ -65,11 +65,12 @@ func (c *change) overwritten(tenant string, ops []*pb.Op) ([][]byte, *pb.Error) 
 }
 
 // MayRead returns the most bytes of records that applying a write can read.
-func MayRead(request *pb.Request) (bytes int) {
+func (s *Shard) MayRead(request *pb.Request) (bytes int) {
 	if request.GetResolve() != nil {
 		return limits.OverwrittenBytes // only the ledger knows its operations
 	}
-	return min(len(request.GetCommit().GetOps())*limits.RecordBytes, limits.OverwrittenBytes)
+	commit := request.GetCommit()
+	return min(len(commit.GetOps())*int(s.tenants.row(commit.GetTenant()).largest), limits.OverwrittenBytes)
 }
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -83,6 +84,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
+			t.largest = max(t.largest, uint64(packing.Size(op.Value)))
 			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)
@@ -101,6 +103,7 @@ func (c *change) setRecord(tenant, name string, stored []byte) {
 		c.delete(key)
 	} else {
 		c.set(key, stored)
+		c.written += len(stored)
 	}
 }
 

@@ -79,7 +79,10 @@ func (r *reading) scanTenants() map[string]*tenantDigest {
 				return r.shard.ahead.Load().interruptions == r.view.interruptions
 			})
 		}
-		visit(tableTenants, func(t *tenantDigest, _, value []byte) { t.row = parseRow(value) })
+		visit(tableTenants, func(t *tenantDigest, _, value []byte) {
+			t.row = parseRow(value)
+			t.row.largest = 0 // regions with the same records may differ in it
+		})
 		visit(tableRecords, func(t *tenantDigest, key, value []byte) {
 			t.count++
 			t.records.add(key, value)

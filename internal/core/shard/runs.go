@@ -136,6 +136,7 @@ func (c *change) add(t *tail, offset uint64, item []byte) {
 	if offset != t.last+1 || len(t.bytes)+len(item) > runBytes {
 		c.storeRun(t)
 	}
+	c.written += len(item)
 	t.last, t.bytes = offset, append(binary.AppendUvarint(t.bytes, uint64(len(item))), item...)
 }
 

@@ -78,6 +78,8 @@ type Result struct {
 	Tenants uint64
 	// ReadBytes is how much the command had to read from the store, whether or not it then failed.
 	ReadBytes int
+	// WrittenBytes is how much it added to the store, for its records, its entry and its undo.
+	WrittenBytes int
 }
 
 // New returns the state machine of a shard's group.

@@ -26,13 +26,16 @@ type row struct {
 	lastOffset uint64
 	size       size
 	quota      quota
+	// largest is the size of the largest document that was ever written to it here. An undo does not lower it,
+	// so the regions may differ in it. It only tells admission what a write may cost (MayRead).
+	largest uint64
 }
 
 func (r *row) exists() bool { return r.epoch != 0 }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
-	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota)} {
+	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return b
@@ -43,7 +46,7 @@ func parseRow(b []byte) *row {
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
 		var records, bytes uint64
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &records, &bytes, (*uint64)(&r.quota))
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &records, &bytes, (*uint64)(&r.quota), &r.largest)
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r
