@@ -46,6 +46,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [What a leader's death costs](a-leader-dies.md): a wait that fits each machine, and nodes that never heard of the election
 - [Large far writes](large-far-writes.md): the body first, and waiting while the link answers
 - [The loop and the transport](transport.md): fine timers, who writes to the socket, resuming after a cut, and gRPC against plain frames
+- [The loop never waits](the-loop-never-waits.md): applying on workers, holding a shard, and a simulator that forbids the disk
+- [Callers cannot touch the lease](callers-cannot-touch-the-lease.md): where a heartbeat waited, and precedence in a language with no priorities
 - [What it costs to wake up](waking-up.md): fewer threads, and a log write that none waits for
 - [The Raft log](raft-log.md): in Pebble, or on its own
 - [A store without a memtable](no-memtable.md): recent changes in a hash table, and whole tables for Pebble
