@@ -59,6 +59,7 @@ A minute later the other two were stopped for 10 s each, in turn, each as soon a
 The 131 ms come from the ten seconds in which the follower applied its backlog, on the same four cores as its leader. Before, it never got that far.
 
 A second run after the change, on a busier machine, was ready after 34 s with one snapshot, and missed nothing. Write p99 was 42 ms at first, 52 in the minute of the return, and 101 in that of the restarts.
+With 48 shards, each needed exactly one snapshot, though leadership moved meanwhile. That run took 90 s and missed up to 1.8% of its operations, but the machine was overloaded threefold by other work, so we draw nothing from its times.
 
 `SHARDS=1 MEMORY=512MiB scripts/pinned 0-3 workloads/node-returns.json` plays the story of the pause, with restarts at fixed times.
 
@@ -88,4 +89,8 @@ A full disk refused every write, deletes included. A commit that only deletes no
 We blamed the third for a failing test on real processes, wrongly: that test had not filled its disk. `TestAFewDeletesFreeRoomOnAFullDisk` shows the second and the third:
 with either, deleting 4% of a shard frees nothing.
 
-During a cut a delete frees nothing, since its undo keeps the record until the other region has the delete. It is still accepted, and takes a little of the last sixteenth of the disk.
+**Letting every delete through was not safe.** The test on real processes passed at first, and then, on a busy machine, its deletes stopped a node. A delete takes room before it frees any, since its undo holds the
+record until the other region has the delete. Here 23 MiB of records were deleted within half a second, with 16 MiB of room. Deletes on a full disk now wait their turn, at a pace that would use the remaining
+room in 8 s ([fulldisk.go](../internal/core/router/fulldisk.go)). With 512 MiB left that is 64 MiB of records a second. One that cannot start in its time is `overloaded`, like any write that finds no turn.
+
+During a cut a delete frees nothing, since the undo stays. It is still accepted, and its log entry takes a little of the disk's last sixteenth. The pace slows that but does not end it, so millions of deletes in one cut could still fill the disk.

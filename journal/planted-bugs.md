@@ -111,6 +111,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P6 | let the log outrun a snapshot | The same |  |
 | P1 | give up a replica for room while only one other is current | replica: `TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole` |  |
 | P1 | give up a replica for room before its replacement has been read | The same |  |
+| P6 | let deletes take the last of a disk | core: `TestDeletesTakeAFullDisksRoomOnlySlowly` | A real bug |
 | P6 | trust the credentials on old disks in a cut | core: `TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor` |  |
 | P6 | acknowledge a revocation that a node lacks | the simulator, in its first 20 seeds |  |
 | P1, P6 | [fourteen in the store's files](../test/mutants/store_test.go): missing syncs, ignored errors and checksums | segments: `TestFaults`, and `TestDamageToAnyByteOfAManifestIsNoticed` | The second came later, when random damage no longer caught an unchecked manifest |

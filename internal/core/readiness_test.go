@@ -1,13 +1,10 @@
 package core_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -154,11 +151,7 @@ func TestARegionThatIsBackFromAFreezePassesItsReadsOnUntilItsLagIsNormal(t *test
 	}
 	c.awaitOwner("acme", west)
 	for range 200 {
-		noise := make([]byte, 15<<10)
-		for i := range noise {
-			noise[i] = byte(c.Rand.Uint32())
-		}
-		c.must(west, put("acme", "b", fmt.Sprintf(`"%x"`, noise), ""))
+		c.must(west, put("acme", "b", c.noise(15<<10), ""))
 	}
 	c.must(west, put("acme", "a", "2", ""))
 	c.Run(5 * time.Second)
@@ -177,22 +170,4 @@ func TestARegionThatIsBackFromAFreezePassesItsReadsOnUntilItsLagIsNormal(t *test
 	for _, n := range c.nodes[east] {
 		c.readsFrom(west, n, get("acme", "a", ""), "2")
 	}
-}
-
-func TestAFullDiskTakesDeletes(t *testing.T) {
-	c := newCluster(t)
-	c.create("acme", east)
-	c.must(east, put("acme", "a", "1", ""))
-	c.must(east, put("acme", "b", "1", ""))
-	for _, n := range c.nodes[east] {
-		n.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 8 << 30})
-	}
-	c.Run(2 * time.Second)
-	c.expect(pb.Code_CODE_DISK_FULL, east, put("acme", "c", "1", ""))
-	mixed := put("acme", "a", "", "")
-	mixed.GetCommit().Ops = append(mixed.GetCommit().Ops, &pb.Op{Key: "c", Value: []byte("1")})
-	c.expect(pb.Code_CODE_DISK_FULL, east, mixed)
-
-	c.must(east, put("acme", "a", "", ""))
-	c.must(west, put("acme", "b", "", ""))
 }

@@ -258,6 +258,11 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole"},
 	},
 	{
+		"let deletes take the last of a disk",
+		[]edit{{"router/fulldisk.go", "r.m.Now() < r.nextDelete", "false"}},
+		catcher{"internal/core", "TestDeletesTakeAFullDisksRoomOnlySlowly"},
+	},
+	{
 		"let an undo depend on when it is stored",
 		[]edit{{"shard/before.go", "u := c.waiting.pop()", "u := c.waiting.pop(); u.floor = c.account.UndoFloor"}},
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},

@@ -18,6 +18,8 @@ type Pressure struct {
 	Debt int
 	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say. The reserve counts as free.
 	DiskFree, DiskTotal uint64
+	// ReserveBytes is the part of DiskFree that only a restart can use.
+	ReserveBytes uint64
 }
 
 // greatestDebt is what checkpoints add to the debt when they are as far behind as can be.
@@ -94,7 +96,7 @@ func (h *Host) compact() {
 func (h *Host) tendRoom(p *Pressure) (err error) {
 	f := h.folder
 	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
-		p.DiskFree, p.DiskTotal = disk.AvailBytes+h.reserve.held, disk.TotalBytes
+		p.DiskFree, p.DiskTotal, p.ReserveBytes = disk.AvailBytes+h.reserve.held, disk.TotalBytes, h.reserve.held
 		p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, p.DiskFull)
 		p.OnReserve, err = h.reserve.renew(disk)
 	}

@@ -45,7 +45,9 @@ func (c *candidate) Admit(pass admission.Pass) {
 	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
+	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
 	r.propose(j, c.shard, func(result shard.Result) {
+		tookRoom(result)
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
 	})

@@ -52,20 +52,21 @@ type Router struct {
 	host   *replica.Host
 	orders Orders
 
-	shards    []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
-	leaders   []string                      // by shard, as its copy here last knew
-	floors    []uint64                      // by shard: an index that covers all that was committed before this process started
-	early     map[uint32][]*parked          // reads that wait for an entry, by shard
-	pauses    map[uint32]*pause             // by group
-	line      *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
-	clocks    map[machine.Peer]*machine.PeerClock
-	delegates map[machine.Peer]*delegate
-	deadlines *machine.Deadlines
-	surveying surveying
-	farView   farView
-	remote    remoteReads
-	advice    advice
-	library   packing.Library
+	shards     []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
+	leaders    []string                      // by shard, as its copy here last knew
+	floors     []uint64                      // by shard: an index that covers all that was committed before this process started
+	early      map[uint32][]*parked          // reads that wait for an entry, by shard
+	pauses     map[uint32]*pause             // by group
+	line       *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	clocks     map[machine.Peer]*machine.PeerClock
+	delegates  map[machine.Peer]*delegate
+	deadlines  *machine.Deadlines
+	surveying  surveying
+	farView    farView
+	remote     remoteReads
+	nextDelete machine.Instant // on a full disk (fulldisk.go)
+	advice     advice
+	library    packing.Library
 
 	// These keep one caller from taking the node.
 	intake       intake

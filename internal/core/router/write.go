@@ -162,8 +162,7 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	switch {
 	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
-	case r.host.Pressure().DiskFull && request != nil && !request.GetCommit().OnlyDeletes():
-		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", r.m.Self().Name))
+	case !r.hasRoom(j):
 	case needsLink && !r.Mirror.Linked(s.ID):
 		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
 	case r.m.Now() >= j.deadline:

@@ -1,0 +1,49 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A full disk refuses every write but a delete. A delete too takes room before it frees any: its undo holds the
+// records until the other region has it, and the old bytes stay until a compaction. If deletes came fast enough
+// they would take the last of the disk, and the node would stop. So they wait their turn, at a pace that would use
+// the room that is left in roomLasts. The pace falls with the room, and rises again as room comes back.
+
+// roomLasts is several times as long as it takes for a write to show in the disk's measured room.
+const roomLasts = 8 * time.Second
+
+// hasRoom reports whether the disk can take a write now. If it says no, it has dealt with the job.
+func (r *Router) hasRoom(j *job) bool {
+	switch request := j.GetRequest(); {
+	case request == nil || !r.host.Pressure().DiskFull:
+		return true
+	case !request.GetCommit().OnlyDeletes():
+		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", r.m.Self().Name))
+	case r.m.Now() < r.nextDelete:
+		r.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", r.m.Self().Name))
+	default:
+		return true
+	}
+	return false
+}
+
+// takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
+// function that it returns corrects that, once the write has been applied.
+func (r *Router) takeRoom(request *pb.Request, mayReplace int) (applied func(shard.Result)) {
+	p := r.host.Pressure()
+	if !p.DiskFull {
+		return func(shard.Result) {}
+	}
+	timeFor := func(bytes int) time.Duration {
+		return time.Duration(float64(roomLasts) * min(float64(bytes)/float64(p.DiskFree-p.ReserveBytes+1), 1))
+	}
+	own := request.SizeVT()
+	most := timeFor(own + mayReplace)
+	r.nextDelete = max(r.nextDelete, r.m.Now().Add(-roomLasts/8)).Add(most)
+	return func(result shard.Result) {
+		r.nextDelete = r.nextDelete.Add(timeFor(own+result.ReadBytes) - most)
+	}
+}
