@@ -75,7 +75,7 @@ var mutants = []mutant{
 	{
 		"show a batch before the loop has committed it",
 		[]edit{{"shard/workspace.go", "s.state, s.keys = from.CloneVT(), s.bank(from)", "s.state, s.keys = from, s.bank(from)"}},
-		simulator,
+		catcher{"internal/core/shard", "TestNothingOfABatchShowsUntilTheLoopCommitsIt"},
 	},
 	{
 		"apply on, however far checkpoints are behind",
