@@ -17,6 +17,7 @@ The simulator now fails a run in which a node that has started touches a file on
 | Undo records before a checkpoint or a snapshot; loading a snapshot's tenants | The same worker, in turn with applying ([busy.go](../internal/core/replica/busy.go)) |
 | Old entries of the log, for a follower that is behind | Raft is told that there are none, a worker reads them, and a heartbeat makes Raft ask again |
 | An idempotency key during a cut, a page of the audit trail, a shard's dictionary | Workers. Only the simulator found the last |
+| Its own log lines, if the file or the pipe was stuck | It waits 10 ms at most. A megabyte of lines is queued, and later ones are dropped and counted |
 | Readers of a replica that was being erased | Nobody waits. A read that was interrupted is discarded anyway |
 
 ## Applying

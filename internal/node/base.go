@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -20,12 +21,14 @@ type base struct {
 	Common
 	site     machine.Site
 	log      *slog.Logger
+	logs     *logQueue
 	registry *prometheus.Registry
 	keys     *certs.Keys // nil without certs
 }
 
 func newBase(c Common, site machine.Site) (*base, error) {
-	b := &base{Common: c, site: site, log: c.logger(), registry: prometheus.NewRegistry()}
+	b := &base{Common: c, site: site, logs: &logQueue{to: os.Stderr}, registry: prometheus.NewRegistry()}
+	b.log = c.logger(b.logs)
 	slog.SetDefault(b.log)
 	b.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if c.Certs == "" {
@@ -44,14 +47,14 @@ func newBase(c Common, site machine.Site) (*base, error) {
 	return b, nil
 }
 
-func (c Common) logger() *slog.Logger {
+func (c Common) logger(to io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(c.LogLevel)) // checked with the other settings
 	options := &slog.HandlerOptions{Level: level}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)).With("node", c.Name)
+		return slog.New(slog.NewJSONHandler(to, options)).With("node", c.Name)
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options)).With("node", c.Name)
+	return slog.New(slog.NewTextHandler(to, options)).With("node", c.Name)
 }
 
 func (b *base) listen(setting, address string) (net.Listener, error) {
@@ -83,6 +86,6 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: listener, Keys: b.keys, Proxy: proxy, Log: b.log, Metrics: b.registry,
+		Listener: listener, Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
 	})
 }

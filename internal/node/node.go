@@ -58,6 +58,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if n.base, err = newBase(c.Common, machine.Site(n.region)); err != nil {
 		return err
 	}
+	defer n.logs.flush()
 	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
 		return fmt.Errorf("admin-token-file: %w", err)
 	}

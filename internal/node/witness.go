@@ -26,6 +26,7 @@ func RunWitness(ctx context.Context, c Common) error {
 	if err != nil {
 		return err
 	}
+	defer b.logs.flush()
 	listener, err := b.listen("http", c.HTTP)
 	if err != nil {
 		return err

@@ -37,8 +37,9 @@ type Config struct {
 	Keys     *certs.Keys  // nil for no TLS
 	Proxy    Proxy
 
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Log      *slog.Logger
+	FlushLog func() // called by Fail, if set
+	Metrics  prometheus.Registerer
 }
 
 // Process implements machine.Machine.
@@ -89,5 +90,8 @@ func (p *Process) Random() uint64 {
 
 func (p *Process) Fail(err error) {
 	p.Log().Error("stopping at once", "error", err)
+	if p.config.FlushLog != nil {
+		p.config.FlushLog()
+	}
 	os.Exit(1)
 }
