@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,28 @@ func (c *cluster) ledgerComplete(region pb.Region, want bool) {
 		page := c.must(region, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}})
 		equal(c, "that the ledger is complete", page.GetListStranded().Complete, want)
 	}
+}
+
+func TestAnAnsweredRequestLeavesNothingBehind(t *testing.T) {
+	c := startCluster(t, 3) // and not beside other tests, since the heap is theirs too
+	c.create("acme", east)
+	live := func() int {
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	const batches, requests, mostBytesEach = 100, 1000, 20
+	n, before, answered := c.next(east), live(), 0
+	for i := range batches {
+		ask := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme", WaitMs: 30_000}}}
+		n.core.Submit("test", slices.Repeat([]*pb.Request{ask}, requests), func(*pb.Response) { answered++ })
+		c.RunUntil(time.Second, func() bool { return answered == (i+1)*requests })
+	}
+	if kept := live() - before; answered != batches*requests || kept > mostBytesEach*answered {
+		t.Errorf("%d requests were answered, and %d bytes are still held", answered, kept)
+	}
+	runtime.KeepAlive(c)
 }
 
 func TestCountsAreLowerBoundsUntilEveryStrandedWriteIsFiled(t *testing.T) {

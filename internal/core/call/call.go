@@ -35,8 +35,9 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 }
 
 type pending[A any] struct {
-	to   machine.Peer
-	done func(*A)
+	to      machine.Peer
+	done    func(*A)
+	timeout *machine.Deadline
 }
 
 type queue struct {
@@ -62,8 +63,7 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.Instant, done func(*A)) {
 	l.lastID++
 	id := l.lastID
-	l.waiting[id] = pending[A]{to, done}
-	l.deadlines.At(deadline, func() { l.settle(id, nil) })
+	l.waiting[id] = pending[A]{to, done, l.deadlines.At(deadline, func() { l.settle(id, nil) })}
 	part := &callpb.Part{Id: id, Body: codec.Encode(PQ(question))}
 	packet := l.room(to, part)
 	packet.Questions = append(packet.Questions, part)
@@ -81,6 +81,7 @@ func (l *Line[Q, A, PQ, PA]) GiveUp(on machine.Peer) {
 func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
 	if a, ok := l.waiting[id]; ok {
 		delete(l.waiting, id)
+		a.timeout.Cancel()
 		a.done(answer)
 	}
 }

@@ -12,6 +12,7 @@ import (
 type parked struct {
 	job     *job // nil once it no longer waits
 	awaited shard.Awaited
+	timeout *machine.Deadline
 }
 
 // considerEarly has a read wait for its entry. If the wait is over, or the replica is so far behind that
@@ -36,9 +37,9 @@ func (r *Router) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 
 // await parks a read until its entry is applied, or its wait is over.
 func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
-	p := &parked{j, shard.AwaitedBy(j.GetRequest())}
+	p := &parked{job: j, awaited: shard.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
-	r.deadlines.At(until, func() {
+	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
 			p.job = nil // wake drops it; a search here would make a crowd's waits cost its square
 			if !j.answered() && !r.passRemote(j, j.fallback) {
@@ -64,7 +65,11 @@ func (r *Router) wake(s *shard.Shard) {
 		if p.job != nil && !p.job.answered() && !s.Awaits(p.awaited) {
 			ready, p.job = append(ready, p.job), nil
 		}
-		return p.job == nil || p.job.answered()
+		over := p.job == nil || p.job.answered()
+		if over {
+			p.timeout.Cancel()
+		}
+		return over
 	})
 	for _, j := range ready {
 		r.readHere(j, s)

@@ -38,6 +38,7 @@ type job struct {
 	source             source
 	began, deadline    machine.Instant
 	reply              func(*routerpb.Answer)
+	timeout            *machine.Deadline
 
 	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
 	packed *shard.PackedCommit
@@ -128,7 +129,7 @@ func (r *Router) start(j *job, patience time.Duration) {
 		r.receive(j)
 	}
 	if !j.answered() {
-		r.deadlines.At(j.deadline, func() { r.expire(j) })
+		j.timeout = r.deadlines.At(j.deadline, func() { r.expire(j) })
 	}
 }
 
@@ -151,7 +152,7 @@ func (r *Router) expire(j *job) {
 	switch {
 	case j.answered():
 	case j.out && r.m.Now() < j.deadline.Add(j.grace()):
-		r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
+		j.timeout = r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
 	case j.out:
 		r.refuse(j, errNoAnswer())
 	case j.fallback != nil:
@@ -193,6 +194,7 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	}
 	a.Floor = j.confirmed
 	reply := j.reply
-	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // its timer keeps the job for a while
+	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
+	j.timeout.Cancel()
 	reply(a)
 }
