@@ -2,6 +2,7 @@ package validate
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -54,6 +55,7 @@ type Outline struct {
 
 	encoded []byte
 	body    field
+	unknown bool // it has a field that this node does not know
 }
 
 // Measure outlines a request. The outline has the id even if the request is refused, where that can be read.
@@ -69,6 +71,7 @@ func Measure(encoded []byte) (Outline, *pb.Error) {
 		case f.number == idField:
 			o.ID = f.integer
 		case requestShape.field(f.number).message == nil:
+			o.unknown = o.unknown || !requestShape.field(f.number).scalar
 		case o.body.number != 0:
 			// The decoder would make each of them, and keep the last.
 			return o, Invalid("a request has one body")
@@ -85,13 +88,13 @@ func Measure(encoded []byte) (Outline, *pb.Error) {
 
 // count adds up the items of a message's lists, and of those within it.
 func (o *Outline) count(s *shape, message []byte) *pb.Error {
-	const leastFieldBytes = 2
-	if s == nil || s.flat && len(message) <= leastFieldBytes*limits.MessageFields {
+	if s == nil {
 		return nil
 	}
 	for fields := 0; len(message) > 0; {
 		f, rest, ok := nextField(message)
 		known := s.field(f.number)
+		o.unknown = o.unknown || known == fieldShape{}
 		switch message = rest; {
 		case !ok:
 			return notProtobuf()
@@ -135,9 +138,17 @@ func (o *Outline) Head() *pb.Request {
 }
 
 // Decode returns a request that was measured. It shares no memory with the encoded one.
+//
+// Unknown fields are dropped. They would otherwise be carried, at any size, to wherever the request goes.
 func (o *Outline) Decode() (*pb.Request, *pb.Error) {
 	request := &pb.Request{}
-	if request.UnmarshalVT(o.encoded) != nil {
+	var err error
+	if o.unknown {
+		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(o.encoded, request)
+	} else {
+		err = request.UnmarshalVT(o.encoded)
+	}
+	if err != nil {
 		return &pb.Request{Id: o.ID}, notProtobuf()
 	}
 	return request, nil

@@ -33,7 +33,6 @@ var (
 // shape is a message's descriptor, in a form that is quick to consult.
 type shape struct {
 	fields []fieldShape // by number
-	flat   bool         // it has only scalars
 }
 
 // fieldShape is zero for a field that this node does not know.
@@ -51,7 +50,7 @@ func (s *shape) field(number protowire.Number) fieldShape {
 }
 
 func shapeOf(message protoreflect.MessageDescriptor) *shape {
-	s := &shape{flat: true}
+	s := &shape{}
 	for i := range message.Fields().Len() {
 		descriptor := message.Fields().Get(i)
 		f := fieldShape{list: listBounds[descriptor.FullName()]}
@@ -65,7 +64,7 @@ func shapeOf(message protoreflect.MessageDescriptor) *shape {
 		for len(s.fields) <= int(descriptor.Number()) {
 			s.fields = append(s.fields, fieldShape{})
 		}
-		s.fields[descriptor.Number()], s.flat = f, s.flat && f.scalar
+		s.fields[descriptor.Number()] = f
 	}
 	return s
 }

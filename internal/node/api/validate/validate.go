@@ -95,7 +95,9 @@ func validLossIDs(ids []string) *pb.Error {
 	}
 	refusal := That(len(ids) > 0, "name at least one loss to clear")
 	for _, id := range ids {
-		refusal = cmp.Or(refusal, validID(id))
+		if refusal == nil {
+			refusal = validID(id)
+		}
 	}
 	return refusal
 }
