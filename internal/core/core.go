@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/core/failover"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -88,7 +89,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	})
 	r := router.New(m, c.Shards, router.Parts{
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
-		DefaultMaxBytes: c.DefaultMaxBytes,
+		DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,
@@ -147,6 +148,9 @@ func (c *Core) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Re
 
 // Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
 func (c *Core) Soon(f func()) { c.router.Soon(f) }
+
+// Usage is the account of the time that callers have taken, which the node's server shares. Safe from any goroutine.
+func (c *Core) Usage() *quota.Usage { return c.router.Usage }
 
 // Ready reports whether the node has a current replica of every group that it should hold, so that another
 // node may be stopped. Safe from any goroutine.

@@ -146,7 +146,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 		return errors.Join(err, httpListener.Close())
 	}
 	server := api.New(api.Config{
-		Backend: running, Node: n.Name, Region: n.region, AdminToken: n.token,
+		Backend: running, Usage: running.Usage(), Node: n.Name, Region: n.region, AdminToken: n.token,
 		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
 	})
 	n.traffic.server.Store(server)

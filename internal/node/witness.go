@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/system/quiet"
 )
 
@@ -38,22 +38,20 @@ func RunWitness(ctx context.Context, c Common) error {
 	}
 	defer p.Close(func() {})
 	listener = quiet.Listener{Listener: listener, Yield: p.YieldToLoop}
-	if config := b.forClients(); config != nil {
-		listener = tls.NewListener(listener, config)
-	}
 	var w *witness.Witness
 	p.Call(func() { w = witness.New(p) })
 
 	server := &http.Server{
-		Handler:      witnessRoutes(w, b.registry),
-		ReadTimeout:  limits.HeaderTime,
-		WriteTimeout: limits.HeaderTime,
-		IdleTimeout:  limits.IdleTime,
-		ErrorLog:     slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
+		Handler:        witnessRoutes(w, b.registry),
+		MaxHeaderBytes: limits.HeaderBytes,
+		ReadTimeout:    limits.HeaderTime,
+		WriteTimeout:   limits.HeaderTime,
+		IdleTimeout:    limits.IdleTime,
+		ErrorLog:       slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	b.log.Info("started", "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := api.ServeStrangers(server, listener, b.forClients()); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -64,7 +62,7 @@ func witnessRoutes(w *witness.Witness, registry *prometheus.Registry) http.Handl
 		prometheus.GaugeOpts{Name: readyMetric, Help: readyHelp},
 		func() float64 { return truth(w.Ready()) }))
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	routes.HandleFunc("GET /healthz", func(answer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(answer, "ok") })
 	routes.HandleFunc("GET /readyz", func(answer http.ResponseWriter, _ *http.Request) {
 		if !w.Ready() {

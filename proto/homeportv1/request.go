@@ -42,15 +42,10 @@ func (r *Request) Writes() bool {
 	return false
 }
 
-// AsksEveryShard reports whether a request is about the whole region, so that one becomes many.
-func (r *Request) AsksEveryShard() bool {
-	switch body := r.GetBody().(type) {
-	case *Request_Status, *Request_ListTenants, *Request_ListTakeovers:
-		return true
-	case *Request_ListStranded:
-		return body.ListStranded.GetTenant() == ""
-	}
-	return false
+// MayAskEveryShard reports whether a request may be a question about the whole region, so that one becomes many.
+// A kind of request that is added later is taken for one unless it names a tenant, or is listed here.
+func (r *Request) MayAskEveryShard() bool {
+	return r.Tenant() == "" && !r.Writes() && r.GetRoutes() == nil && r.GetReadLog() == nil && r.GetWhoAmI() == nil
 }
 
 // MayAskFar reports whether a request may be put to the other region: it changes nothing, waits for

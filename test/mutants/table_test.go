@@ -31,6 +31,33 @@ var mutants = []mutant{
 		catcher{"test/gateway", "TestEveryKindOfClientIsServedOverTLS"},
 	},
 
+	// No work is free
+	{
+		"hand over a socket's bytes without a turn",
+		[]edit{{"../node/api/connection.go", "if (n > 0 || !c.wasRead) && !c.handled.Load() {", "if false {"}},
+		catcher{"internal/node/api", "TestAHandshakeIsMadeInAStrangersTurn"},
+	},
+	{
+		"serve a pipelined request without a turn",
+		[]edit{{"../node/api/connection_http.go", "c.raw.resume()\n\thandler.ServeHTTP", "handler.ServeHTTP"}},
+		catcher{"internal/node/api", "TestNoRouteAvoidsTheGate"},
+	},
+	{
+		"read from a gRPC caller who takes no answers",
+		[]edit{{"../node/api/connection_grpc.go", "c.writing.Lock()\n\tdefer c.writing.Unlock()", ""}},
+		catcher{"internal/node/api", "TestACallerWhoTakesNoAnswersIsNotReadFrom"},
+	},
+	{
+		"carry unknown fields on",
+		[]edit{{"../node/api/validate/decode.go", "if o.unknown {", "if false {"}},
+		catcher{"internal/node/api", "TestUnknownFieldsGoNoFurtherThanTheDoor"},
+	},
+	{
+		"keep an answered request's timer",
+		[]edit{{"router/job.go", "j.timeout.Cancel()", ""}},
+		catcher{"internal/core", "TestAnAnsweredRequestLeavesNothingBehind"},
+	},
+
 	// P1 Saved
 	{
 		"answer before the fsync",

@@ -81,8 +81,6 @@ func (m *Memory) fits(h Holding) bool {
 	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*(m.limit-m.held-h.Bytes)
 }
 
-func least(first, second *int) int { return min(*first, *second) }
-
 func (m *Memory) add(p Payer, bytes int) {
 	a, b := m.tenants.cellsOf(p.tenant)
 	c, d := m.credentials.cellsOf(p.credential)
@@ -106,8 +104,7 @@ const (
 func ListWeight(messages, strings int) int { return itemBytes*messages + nameBytes*strings }
 
 // Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
-// a write is also encoded, and then put in a packet or a log. Fields that this node does not know are kept with
-// the request, and count like the rest.
+// a write is also encoded, and then put in a packet or a log.
 func Weight(request *pb.Request, encoded int) int {
 	weight := requestBytes + 3*encoded +
 		ListWeight(len(request.GetCommit().GetOps()), len(request.GetMove().GetTenants())+len(request.GetClearLosses().GetIds()))
@@ -117,7 +114,7 @@ func Weight(request *pb.Request, encoded int) int {
 	switch {
 	case request.GetList() != nil:
 		weight += listBytes
-	case request.AsksEveryShard():
+	case request.MayAskEveryShard():
 		weight += surveyBytes
 	}
 	return weight

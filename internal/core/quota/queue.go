@@ -1,32 +1,40 @@
 package quota
 
 import (
-	"container/list"
+	"cmp"
+	"container/heap"
 
 	"github.com/gammazero/deque"
 )
 
-// Queue has credentials take turns, and within each credential its tenants. So a tenant that floods does not
-// delay the others who share its credential, and a credential gains nothing by naming many tenants.
-// One payer's items leave in the order in which they came. The zero value is empty.
+// Queue serves first the credential that has lately used least, and within that the tenant that has. So a tenant
+// that floods does not delay the others who share its credential, and a credential gains nothing by naming many
+// tenants. Equals take turns, and one payer's items leave in the order in which they came. The zero value is empty.
 type Queue[T any] struct {
-	turns       list.List // of *credentialLine
+	// Usage may be nil, and then all payers are equals.
+	Usage *Usage
+
+	turns       turns // of credentials
 	credentials map[uint64]*credentialLine
 	payers      map[Payer]*payerLine[T]
+	arrivals    uint64
 }
 
 type credentialLine struct {
-	turn  *list.Element
-	turns list.List // of Payer
+	turn
+	turns turns // of its tenants
 }
 
 type payerLine[T any] struct {
-	turn  *list.Element // nil while it is suspended
+	turn
 	items deque.Deque[T]
 }
 
-// Empty reports whether nothing waits, but for the items of suspended payers.
-func (q *Queue[T]) Empty() bool { return q.turns.Len() == 0 }
+// Empty reports whether nothing waits.
+func (q *Queue[T]) Empty() bool { return len(q.turns) == 0 }
+
+// Has reports whether a payer has an item waiting.
+func (q *Queue[T]) Has(p Payer) bool { return q.payers[p] != nil }
 
 // Push adds an item behind its payer's others.
 func (q *Queue[T]) Push(p Payer, item T) { q.lineOf(p).items.PushBack(item) }
@@ -41,49 +49,97 @@ func (q *Queue[T]) lineOf(p Payer) *payerLine[T] {
 	if q.payers == nil {
 		q.payers, q.credentials = map[Payer]*payerLine[T]{}, map[uint64]*credentialLine{}
 	}
-	q.payers[p] = &payerLine[T]{}
-	q.Resume(p)
-	return q.payers[p]
-}
-
-// Suspend gives a payer no turn until Resume. It must have an item, and not be suspended already.
-func (q *Queue[T]) Suspend(p Payer) {
-	c, line := q.credentials[p.credential], q.payers[p]
-	c.turns.Remove(line.turn)
-	if line.turn = nil; c.turns.Len() == 0 {
-		q.turns.Remove(c.turn)
-		delete(q.credentials, p.credential)
-	}
-}
-
-// Resume gives a suspended payer the last turn.
-func (q *Queue[T]) Resume(p Payer) {
-	c := q.credentials[p.credential]
+	ranks, c, line := q.Usage.rank(p), q.credentials[p.credential], &payerLine[T]{}
+	q.arrivals++
 	if c == nil {
-		c = &credentialLine{}
-		c.turn, q.credentials[p.credential] = q.turns.PushBack(c), c
+		c = &credentialLine{turn: turn{payer: p, rank: max(ranks.credential, ranks.unused), arrival: q.arrivals}}
+		q.credentials[p.credential] = c
+		heap.Push(&q.turns, &c.turn)
 	}
-	q.payers[p].turn = c.turns.PushBack(p)
+	line.turn, q.payers[p] = turn{payer: p, rank: max(ranks.tenant, ranks.unused), arrival: q.arrivals}, line
+	heap.Push(&c.turns, &line.turn)
+	return line
 }
 
-// Next returns the payer whose turn it is, and sends it to the back. The queue must not be empty.
+// Peek returns the payer whose turn it is. The queue must not be empty.
+func (q *Queue[T]) Peek() Payer {
+	credential := q.turns.first(func(p Payer) float64 { return q.Usage.rank(p).credential }).credential
+	return q.credentials[credential].turns.first(func(p Payer) float64 { return q.Usage.rank(p).tenant })
+}
+
+// Next is Peek, and also sends the payer behind its equals.
 func (q *Queue[T]) Next() Payer {
-	c := q.turns.Front().Value.(*credentialLine)
-	turn := c.turns.Front()
-	q.turns.MoveToBack(c.turn)
-	c.turns.MoveToBack(turn)
-	return turn.Value.(Payer)
+	p := q.Peek()
+	unused := q.Usage.rank(p).unused
+	q.arrivals++
+	for _, h := range [...]*turns{&q.turns, &q.credentials[p.credential].turns} {
+		first := (*h)[0]
+		first.rank, first.arrival = max(first.rank, unused), q.arrivals
+		heap.Fix(h, 0)
+	}
+	return p
 }
 
-// Pop takes a payer's first item, if it has any. The payer must not be suspended.
+// Pop takes a payer's first item, if it has any.
 func (q *Queue[T]) Pop(p Payer) (item T, found bool) {
 	line := q.payers[p]
 	if line == nil {
 		return item, false
 	}
 	if item = line.items.PopFront(); line.items.Len() == 0 {
-		q.Suspend(p)
+		c := q.credentials[p.credential]
 		delete(q.payers, p)
+		if heap.Remove(&c.turns, line.index); len(c.turns) == 0 {
+			delete(q.credentials, p.credential)
+			heap.Remove(&q.turns, c.index)
+		}
 	}
 	return item, true
+}
+
+// turn is a credential's or a tenant's place in a heap.
+type turn struct {
+	payer   Payer
+	rank    float64 // as it was when last looked up
+	arrival uint64
+	index   int
+}
+
+type turns []*turn
+
+// first returns the payer of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
+func (h *turns) first(rankOf func(Payer) float64) Payer {
+	for range len(*h) - 1 {
+		top := (*h)[0]
+		top.rank = max(top.rank, rankOf(top.payer))
+		if heap.Fix(h, 0); top.index == 0 {
+			break
+		}
+	}
+	return (*h)[0].payer
+}
+
+func (h *turns) Len() int { return len(*h) }
+
+func (h *turns) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.arrival, b.arrival)) < 0
+}
+
+func (h *turns) Swap(i, j int) {
+	s := *h
+	s[i], s[j] = s[j], s[i]
+	s[i].index, s[j].index = i, j
+}
+
+func (h *turns) Push(t any) {
+	t.(*turn).index = len(*h)
+	*h = append(*h, t.(*turn))
+}
+
+func (h *turns) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return t
 }

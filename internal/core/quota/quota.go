@@ -5,11 +5,11 @@
 // up to four things, in this order:
 //
 //   - [Memory.Reserve] before it holds bytes for a payer, and [Memory.Release] when it lets go of them.
-//   - A [Queue], if the work may have to wait, so that payers take turns.
+//   - A [Queue], if the work may have to wait, so that whoever has used least goes first.
 //   - A [Backlog], to tell a burst that is worth waiting out from an overload that is not.
-//   - [Time.Charge] once the work is done. A payer that is overdrawn should be served apart, or later.
+//   - [Usage.Charge] once the work is done, for the time that it really took.
 //
-// Memory and Time keep nothing for each payer, so a caller who names a million tenants costs them nothing.
+// Memory and Usage keep nothing for each payer, so a caller who names a million tenants costs them nothing.
 // They count in a fixed table, where a payer has two cells and is judged by the lesser. A payer is taken
 // for another only if it shares both cells with it, which happens to one pair in sixteen million.
 //
@@ -17,6 +17,7 @@
 package quota
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/zeebo/xxh3"
@@ -36,8 +37,7 @@ func PayerOf(credential, tenant string) Payer {
 // PayerFor returns the payer of a request. Each kind of request that names no tenant is a payer of its
 // own, so that a credential's flood of one kind leaves room for its requests of the others.
 //
-// So are creations, since each names another tenant. They would otherwise never run up a debt, and a flood of
-// them would be carried to its leader and shed there for as long as it lasted, taking that node's loop.
+// So are creations, since each names another tenant. Each would otherwise be a payer that has used nothing.
 func PayerFor(credential string, request *pb.Request) Payer {
 	if tenant := request.Tenant(); tenant != "" && request.GetCreateTenant() == nil || request.Body == nil {
 		return PayerOf(credential, tenant)
@@ -45,10 +45,18 @@ func PayerFor(credential string, request *pb.Request) Payer {
 	return PayerOf(credential, reflect.TypeOf(request.Body).String())
 }
 
+// Part returns a payer of its own for one part of a payer's work, such as one of its connections.
+func (p Payer) Part(number uint64) Payer {
+	const odd = 0x9e3779b97f4a7c15 // spreads consecutive numbers over both halves of the hash
+	return Payer{p.credential, p.tenant + (number+1)*odd}
+}
+
 const cells = 4096
 
 // table has a number for each payer, or for each credential.
 type table[T any] [2 * cells]T
+
+func least[T cmp.Ordered](first, second *T) T { return min(*first, *second) }
 
 func (t *table[T]) cellsOf(hash uint64) (first, second *T) {
 	return &t[hash%cells], &t[cells+hash>>32%cells]

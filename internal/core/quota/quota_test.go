@@ -2,6 +2,7 @@ package quota
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -51,26 +52,49 @@ func TestMemoryIsBoundedHoweverManyCredentialsCome(t *testing.T) {
 }
 
 func TestNoTenantIsTakenForAHog(t *testing.T) {
-	m, spent := NewMemory(64*mib), &Time{}
+	m, spent := NewMemory(64*mib), &Usage{}
 	flood(m, "shop", 1)
-	spent.Charge(PayerOf("shop", "hog-0"), time.Second, 0)
+	spent.Charge(PayerOf("shop", "hog-0"), time.Second)
 	for i := range 40_000 {
-		if p := PayerOf("shop", fmt.Sprint("tenant-", i)); !m.Fits(Holding{p, mib}) || spent.Overdraft(p, 0) > 0 {
+		if p := PayerOf("shop", fmt.Sprint("tenant-", i)); !m.Fits(Holding{p, mib}) || !spent.Less(p, PayerOf("shop", "hog-0")) {
 			t.Errorf("tenant %d pays for the hog", i)
 		}
 	}
 }
 
-func TestAnOverdraftIsForgottenSoon(t *testing.T) {
-	var spent Time
-	modest, hog, now := PayerOf("shop", "modest"), PayerOf("shop", "hog"), machine.Instant(0)
-	for range 10_000 {
-		now = now.Add(time.Millisecond)
-		spent.Charge(modest, 150*time.Microsecond, now)
-		spent.Charge(hog, time.Millisecond, now)
+// Each payer always has work waiting. The hog's takes a hundred times as long, and the shop names a hundred tenants.
+func TestPayersThatWaitGetEqualTimeAndNotEqualTurns(t *testing.T) {
+	q := Queue[string]{Usage: &Usage{}}
+	q.Push(PayerOf("hog", ""), "hog")
+	q.Push(PayerOf("modest", ""), "modest")
+	for i := range 100 {
+		q.Push(PayerOf("shop", fmt.Sprint(i)), "shop")
 	}
-	if spent.Overdraft(modest, now) > 0 || spent.Overdraft(hog, now) == 0 || spent.Overdraft(hog, now.Add(longestOverdraft)) > 0 {
-		t.Errorf("the overdrafts are %v and %v", spent.Overdraft(modest, now), spent.Overdraft(hog, now))
+	got := map[string]time.Duration{}
+	for range 100_000 {
+		payer := q.Next()
+		name, _ := q.Pop(payer)
+		took := map[string]time.Duration{"hog": 5 * time.Millisecond, "modest": 50 * time.Microsecond, "shop": 200 * time.Microsecond}[name]
+		q.Push(payer, name)
+		q.Usage.Charge(payer, took)
+		got[name] += took
+	}
+	if shares := slices.Sorted(maps.Values(got)); len(shares) != 3 || shares[2] > shares[0]*11/10 {
+		t.Errorf("they got %v", got)
+	}
+}
+
+func TestUseIsForgottenAsOthersWork(t *testing.T) {
+	var u Usage
+	hog, idle := PayerOf("hog", ""), PayerOf("idle", "")
+	if u.Charge(hog, time.Minute); !u.Less(idle, hog) {
+		t.Error("the hog does not pay")
+	}
+	for range 2000 {
+		u.Charge(PayerOf("shop", ""), time.Millisecond)
+	}
+	if u.Less(idle, hog) {
+		t.Error("the hog still pays after two seconds of others' work")
 	}
 }
 
@@ -87,13 +111,8 @@ func TestCredentialsTakeTurnsAndSoDoTheirTenants(t *testing.T) {
 		q.Push(PayerOf(item[:1], item[1:2]), item)
 	}
 	q.PushFront(PayerOf("B", "d"), "Bd0")
-	q.Suspend(PayerOf("C", "e"))
-	if got := drain(); !slices.Equal(got, []string{"Aa1", "Bd0", "Ab1", "Bd1", "Ac1", "Bd2", "Aa2", "Aa3"}) {
-		t.Errorf("the order is %v", got)
-	}
-	q.Resume(PayerOf("C", "e"))
-	if got := drain(); !slices.Equal(got, []string{"Ce1"}) || len(q.payers)+len(q.credentials) > 0 {
-		t.Errorf("the suspended payer had %v, and %d payers are remembered", got, len(q.payers))
+	if got := drain(); !slices.Equal(got, []string{"Aa1", "Bd0", "Ce1", "Ab1", "Bd1", "Ac1", "Bd2", "Aa2", "Aa3"}) || len(q.payers)+len(q.credentials) > 0 {
+		t.Errorf("the order is %v, and %d payers are remembered", got, len(q.payers))
 	}
 }
 

@@ -16,7 +16,7 @@ const leastPerTurn = 128
 //
 // The loop runs its events in the order in which they came. A caller that posts 30,000 requests for the routes, at
 // 5 µs each, would put 150 ms in front of every step of every write, and of an operator's failover. So a
-// turn starts only so many requests, and the rest wait here, where their payers take turns.
+// turn starts only so many requests, and the rest wait here, where whoever has used least goes first.
 type intake struct {
 	m       machine.Machine
 	started int // since the last drain
@@ -48,9 +48,13 @@ func (in *intake) drainSoon() {
 func (in *intake) drain() {
 	began := in.m.Now()
 	until := began.Add(min(began.Sub(in.rested), longestDrain))
-	for n := 0; !in.waiting.Empty() && (n < leastPerTurn || in.m.Now() < until); n++ {
-		start, _ := in.waiting.Pop(in.waiting.Next())
+	for n := 0; !in.waiting.Empty() && (n < leastPerTurn || began < until); n++ {
+		payer := in.waiting.Next()
+		start, _ := in.waiting.Pop(payer)
 		start()
+		now := in.m.Now()
+		in.waiting.Usage.Charge(payer, now.Sub(began))
+		began = now
 	}
 	if in.due, in.started = false, 0; !in.waiting.Empty() {
 		in.drainSoon()
@@ -66,12 +70,14 @@ const leastPassedBytes = 64 << 20
 // twenty nodes can each send their whole share to the one that leads a shard. So it is charged again here.
 func (r *Router) receive(j *job) {
 	request := j.GetRequest()
-	// An order is an admin's. One shard's part of a question for all was paid for where that entered.
-	if request == nil || j.isOrder() || request.AsksEveryShard() {
+	if request == nil || j.isOrder() { // Only an admin can cause these.
 		r.advance(j)
 		return
 	}
 	held := quota.Holding{Payer: quota.PayerFor(j.Actor, request), Bytes: quota.Weight(request, request.SizeVT())}
+	if request.MayAskEveryShard() {
+		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
+	}
 	if !r.passedMemory.Reserve(held) {
 		r.refuse(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", r.m.Self().Name))
 		return

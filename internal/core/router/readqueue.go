@@ -13,14 +13,13 @@ const (
 	// readsPerWorker is how many reads go off the loop together. Handing work over costs more than a read
 	// from memory does, but reads from a disk should overlap.
 	readsPerWorker = 32
+	runTime        = time.Millisecond
 	// workerBytes is what a worker may hold: a run of small answers, the largest page, and both of them encoded.
 	workerBytes = 16 << 20
-	// A bulkyAnswer ends its worker's run, and its payer is charged bulkyByteTime for each byte. That lets a
-	// payer have some 70 MB a second, so that it cannot fill the queue to another node.
-	bulkyAnswer   = 64 << 10
-	bulkyByteTime = 3 * time.Nanosecond
-	// longestCharge keeps a payer from paying for a stalled disk.
-	longestCharge = 25 * time.Millisecond
+	// A bulkyAnswer ends its worker's run, and its payer's next reads wait sendByteTime for each of its bytes. Nothing tells
+	// the router when an answer has left, so this is what keeps a payer from filling the queue to another node: 70 MB a second.
+	bulkyAnswer  = 64 << 10
+	sendByteTime = 15 * time.Nanosecond
 )
 
 // readQueue is the reads that the loop has asked for: those of other nodes, and those that have waited for a token.
@@ -29,7 +28,13 @@ type readQueue struct {
 	waiting quota.Queue[reading]
 	idle    int  // how many more workers may run
 	due     bool // startReads will run soon
-	spent   quota.Time
+	paced   map[quota.Payer]*pacing
+}
+
+// pacing is a payer whose bulky answers are on their way, and its reads that have come up meanwhile.
+type pacing struct {
+	bytes int // that have yet to be waited for
+	reads []reading
 }
 
 // reading is one look at a local replica for a job.
@@ -41,6 +46,7 @@ type reading struct {
 	response *pb.Response
 	answer   shard.Answer
 	size     int
+	took     time.Duration
 }
 
 // queueRead reads for a job off the loop, in its payer's turn.
@@ -73,45 +79,61 @@ func (r *Router) startReads() {
 }
 
 func (r *Router) nextRun() (run []reading) {
-	q, now := &r.reads, r.m.Now()
-	for len(run) < readsPerWorker && !q.waiting.Empty() {
-		payer := q.waiting.Next()
-		if overdraft := q.spent.Overdraft(payer, now); overdraft > 0 {
-			q.waiting.Suspend(payer)
-			r.m.After(overdraft, func() {
-				q.waiting.Resume(payer)
-				r.startReads()
-			})
-		} else if read, _ := q.waiting.Pop(payer); !read.job.answered() {
+	for q := &r.reads; len(run) < readsPerWorker && !q.waiting.Empty(); {
+		read, _ := q.waiting.Pop(q.waiting.Next())
+		switch p := q.paced[read.payer]; {
+		case read.job.answered():
+		case p != nil:
+			p.reads = append(p.reads, read)
+		default:
 			run = append(run, read)
 		}
 	}
 	return run
 }
 
-// costly reports whether a read that has been made took much time. A page of the ledger can, even if it is empty.
-func (read *reading) costly() bool {
-	return read.size >= bulkyAnswer || read.request.GetListStranded() != nil
+// pace holds back a payer's reads for as long as a bulky answer may take to send.
+func (r *Router) pace(payer quota.Payer, bytes int) {
+	q := &r.reads
+	if p := q.paced[payer]; p != nil {
+		p.bytes += bytes
+		return
+	}
+	p := &pacing{}
+	q.paced[payer] = p
+	r.m.After(time.Duration(bytes)*sendByteTime, func() {
+		if delete(q.paced, payer); p.bytes > 0 {
+			r.pace(payer, p.bytes)
+		}
+		r.putBack(p.reads)
+		r.startReads()
+	})
 }
 
-// runReads makes reads off the loop until one is costly, and puts back the rest.
+func (r *Router) putBack(reads []reading) {
+	for _, read := range slices.Backward(reads) {
+		r.reads.waiting.PushFront(read.payer, read)
+	}
+}
+
+// runReads makes reads off the loop until one is bulky or the run has taken its time, and puts back the rest.
 func (r *Router) runReads(run []reading, ended func()) {
-	began, made := r.m.Now(), 0
+	made := 0
 	r.m.Go(func() {
-		for made == 0 || made < len(run) && !run[made-1].costly() {
+		began := r.m.Now()
+		for until := began.Add(runTime); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]
 			read.response, read.answer = read.shard.Read(read.request)
-			read.size = read.response.SizeVT()
-			made++
+			read.size, read.took = read.response.SizeVT(), r.m.Now().Sub(began)
+			began = began.Add(read.took)
 		}
 	}, func() {
-		if last, now := &run[made-1], r.m.Now(); last.costly() {
-			r.reads.spent.Charge(last.payer, max(time.Duration(last.size)*bulkyByteTime, min(now.Sub(began)/4, longestCharge)), now)
+		if last := &run[made-1]; last.size >= bulkyAnswer {
+			r.pace(last.payer, last.size)
 		}
-		for _, read := range slices.Backward(run[made:]) {
-			r.reads.waiting.PushFront(read.payer, read)
-		}
+		r.putBack(run[made:])
 		for _, read := range run[:made] {
+			r.Usage.Charge(read.payer, read.took)
 			if !read.job.answered() {
 				r.consider(read.job, read.shard, read.response, read.answer)
 			}

@@ -35,6 +35,8 @@ type Parts struct {
 	PassedBytes int
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
 	DefaultMaxBytes uint64
+	// Usage is charged for the work that is done here for callers, and orders it.
+	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
 }
@@ -82,7 +84,8 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		early: map[uint32][]*parked{}, deadlines: machine.NewDeadlines(m),
 	}
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
-	r.intake, r.passedMemory, r.reads.idle = intake{m: m}, quota.NewMemory(passedBytes), passedBytes/workerBytes
+	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
+	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, paced: map[quota.Payer]*pacing{}}
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)

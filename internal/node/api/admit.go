@@ -7,8 +7,10 @@ import (
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -42,6 +44,10 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)
 		return auth.Hash{}, nil, refusal
+	}
+	if s.config.Upstream != nil { // which may have to ask a node
+		from.pause()
+		defer from.resume()
 	}
 	hash, caller, refusal := s.identify(ctx, token)
 	if refusal == nil {
@@ -84,22 +90,25 @@ func (s *Server) memoryOf(p *pass) *quota.Memory {
 	return s.memory
 }
 
-// admit is the one way in, for a request that had so many bytes on the wire. One that is admitted must join a batch.
-func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, now machine.Instant) (pass, *pb.Error) {
-	p := pass{
+// passFor returns what is known of a request before it is admitted.
+func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int) pass {
+	return pass{
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
 		held:   quota.Holding{Payer: payerOf(caller, request), Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
 		long: request.GetList().GetLimit() > limits.DefaultPageItems,
 	}
+}
+
+// admit is the one way in, for a request that had so many bytes on the wire. One that is admitted must join a batch.
+func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) (pass, *pb.Error) {
+	p := s.passFor(caller, request, encoded)
 	request.Bearer = "" // It must reach neither the core nor a log.
 	refusal := auth.Authorize(caller, request)
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:
 	case s.draining.Err() != nil:
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node is stopping; try another")
-	case !p.operator && !s.time.mayDelegate(&p, now):
-		refusal = errNoTime
 	case !memory.Reserve(p.held): // before validation, which reads every byte of every document
 		refusal = errNoMemory
 	default:
@@ -107,43 +116,75 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int, 
 			memory.Release(p.held)
 		}
 	}
-	if refusal != nil {
-		p.tally.count(refusal.Code)
-	}
 	return p, refusal
 }
 
 // loneCopies of its answer are made for a call: one from the backend's memory, and one encoded, which grows as it is written.
 const loneCopies = 3
 
-// call serves one request that came by itself and had so many bytes, and gives the response to deliver.
-func (s *Server) call(ctx context.Context, caller *pb.Credential, request *pb.Request, encoded int, deliver func(*pb.Response)) {
-	if request.Writes() && s.thaw.abandoned(ctx) {
-		deliver(errGone.Response())
-		return
+// lone is a request that came by itself, over HTTP or as a unary call of gRPC.
+type lone struct {
+	caller *pb.Credential
+	from   *connection
+	turn   *gate.Turn // which has begun
+	bytes  int        // on the wire
+	admit  func() (pass, *pb.Error)
+	// consumed is called once the request's bytes are no longer the connection's to hold.
+	consumed func()
+}
+
+// admitLone waits for memory if it has to.
+func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
+	defer l.consumed()
+	p, refusal := l.admit()
+	if refusal == errNoMemory {
+		if unpark, parked := l.from.park(l.bytes); parked {
+			l.turn.End()
+			p, refusal = s.admitLater(ctx.Done(), p, l.admit)
+			unpark()
+			l.turn.Begin(l.from.payer())
+		}
 	}
-	if refusal := s.keyring.Recheck(caller); refusal != nil { // its body may have taken half a minute to arrive
-		deliver(refusal.Response())
-		return
-	}
-	p, refusal := s.admit(caller, request, encoded, s.now())
 	if refusal != nil {
-		s.time.holdBack(ctx, p.held.Payer, refusalTime(loneRefusalTime, request, encoded), s.now())
+		return p, refusal
+	}
+	if p.writes && s.thaw.recent() {
+		l.turn.End()
+		clock.Sleep(ctx, hangUpWait)
+		l.turn.Begin(l.from.payer())
+	}
+	if refusal = s.keyring.Recheck(l.caller); p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
+		refusal = errGone
+	}
+	if refusal != nil {
+		s.memoryOf(&p).Release(p.held)
+	}
+	return p, refusal
+}
+
+// call serves a lone request, and gives the response to deliver. It gives up the turn while it waits, and calls deliver in one.
+func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
+	p, refusal := s.admitLone(ctx, l)
+	if refusal != nil {
+		p.tally.count(refusal.Code)
 		deliver(refusal.Response())
 		return
 	}
+	caller := l.caller
 	if deadline, has := ctx.Deadline(); has {
-		request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
+		p.request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
 	replies := make(chan answer, 1)
 	b := s.newBatch(ctx.Done(), caller, []pass{p}, loneCopies, func(a answer) {
 		a.Response = a.CloneVT()
 		replies <- a
 	})
-	b.submit(true)
+	b.submit(l.turn)
+	l.turn.End()
 	select {
 	case a := <-replies:
 		defer s.memory.Release(a.held)
+		l.turn.Begin(l.from.payer())
 		// A read may have waited, and must not show what was written after its caller was revoked.
 		if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
 			a.Response = refusal.Response()

@@ -3,10 +3,12 @@ package api
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -18,6 +20,8 @@ type batch struct {
 	gone    <-chan struct{} // is closed when the caller has gone
 	caller  *pb.Credential
 	arrived machine.Instant
+	// connection is the number of the one by which a stream's batch came.
+	connection uint64
 	// A caller may use any ids, even the same one twice, so the backend sees an index into passes instead.
 	passes []pass
 	// held is the memory of passes, all of which is kept for as long as one request waits.
@@ -26,12 +30,11 @@ type batch struct {
 
 	copies  int          // of each answer that are made on its way out
 	deliver func(answer) // must not block
-	reply   func(*pb.Response)
 	// spell, if set, is the one in which the requests' stream began.
 	spell *spell
 	// recheck is set if nothing else will notice that the caller was revoked while a read waited.
 	recheck bool
-	// served, if set, is called once the answers that the batch has at once have been delivered.
+	// served is called once the answers that the batch has at once have been delivered.
 	served func()
 }
 
@@ -45,18 +48,17 @@ type answer struct {
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
-	b := &batch{server: s, gone: gone, caller: caller, arrived: s.now(), passes: passes, copies: copies, deliver: deliver}
+	b := &batch{server: s, gone: gone, caller: caller, arrived: s.now(), passes: passes, copies: copies, deliver: deliver, served: func() {}}
 	b.held = quota.Holding{Payer: quota.PayerOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
-	b.reply = b.answer
 	b.unanswered.Store(int32(len(passes)))
 	s.memory.Charge(b.held)
 	return b
 }
 
-// submit starts the requests. Gets and lists take a worker's time, so they wait for their turn in a lane. All
-// else is only handed to the core, which has turns of its own, so a write or an operator's order never waits for its batch's reads.
-// If the caller can spare its goroutine, and no reads wait, it does its own.
-func (b *batch) submit(canSpare bool) {
+// submit starts the requests. Gets and lists look at the store, so they may have to wait for a turn (reads.go). All else is
+// only handed to the core, so a write or an operator's order never waits for its batch's reads.
+// If the caller can spare its goroutine, it gives its turn, in which the first reads may be made.
+func (b *batch) submit(turn *gate.Turn) {
 	reads, local := 0, b.server.config.Upstream == nil
 	for i := range b.passes {
 		if request := b.passes[i].request; local && (request.GetGet() != nil || request.GetList() != nil) {
@@ -70,15 +72,13 @@ func (b *batch) submit(canSpare bool) {
 	switch rest := b.passes[reads:]; {
 	case len(rest) == 0:
 	case b.frozen():
-		b.refuse(rest, errFrozen)
+		for i := range rest {
+			b.refuse(&rest[i], errFrozen)
+		}
 	default:
 		b.handOver(rest)
 	}
-	if reads > 0 {
-		b.server.ordinary.add(b.held.Payer, task{batch: b, passes: b.passes[:reads], then: b.served}, canSpare)
-	} else if b.served != nil {
-		b.served()
-	}
+	b.startReads(turn, b.passes[:reads])
 }
 
 // handOver gives requests to the backend or, in a gateway, to the cluster.
@@ -93,9 +93,9 @@ func (b *batch) handOver(passes []pass) {
 		}
 	}
 	if config.Upstream != nil {
-		config.Upstream.Forward(b.gone, b.caller.Name, requests, b.reply)
+		config.Upstream.Forward(b.gone, b.caller.Name, requests, b.answer)
 	} else if len(requests) > 0 {
-		config.Backend.Submit(b.caller.Name, requests, b.reply)
+		config.Backend.Submit(b.caller.Name, requests, b.answer)
 	}
 }
 
@@ -116,24 +116,24 @@ func (b *batch) abandoned() bool {
 // frozen reports whether the requests may have waited in a socket through a freeze.
 func (b *batch) frozen() bool { return b.spell != nil && b.server.thaw.over(b.spell) }
 
-// refuse answers requests that the backend has not seen.
-func (b *batch) refuse(passes []pass, refusal *pb.Error) {
+// refuse answers a request that the backend has not seen.
+func (b *batch) refuse(p *pass, refusal *pb.Error) {
 	response := refusal.Response()
-	for i := range passes {
-		response.Id, passes[i].request = passes[i].request.Id, nil
-		b.answer(response)
-	}
+	response.Id, p.request = p.request.Id, nil
+	b.answer(response)
 }
 
 const (
 	// smallAnswer is sent whatever its payer holds.
 	smallAnswer = 4 << 10
-	// A bulkyAnswer holds up the small ones behind it, in a worker and then on the wire.
+	// A bulkyAnswer holds up the small ones behind it, in a turn and then on the wire.
 	bulkyAnswer = 64 << 10
 )
 
-// answer settles a request's reservation, now that the size of its response is known, and delivers that.
-func (b *batch) answer(response *pb.Response) {
+func (b *batch) answer(response *pb.Response) { b.answerSized(response) }
+
+// answerSized settles a request's reservation, now that the size of its response is known, and delivers that. It returns the size.
+func (b *batch) answerSized(response *pb.Response) int {
 	s, p, now := b.server, &b.passes[response.Id], b.server.now()
 	if b.recheck && !p.writes {
 		if refusal := s.keyring.Recheck(b.caller); refusal != nil {
@@ -142,11 +142,14 @@ func (b *batch) answer(response *pb.Response) {
 	}
 	response.Id = p.id
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
-	s.time.settle(p, a, now)
+	size := a.size
 	switch more := (quota.Holding{Payer: p.held.Payer, Bytes: b.copies*a.size - p.held.Bytes}); {
 	case p.operator:
 		s.operatorMemory.Release(p.held)
 		a.held.Bytes = 0
+	case shedByBackend(a.GetError()):
+		a.held.Bytes = 0
+		s.releaseLater(p.held)
 	case more.Bytes <= 0:
 	case a.size <= smallAnswer || p.writes:
 		s.memory.Charge(more)
@@ -162,4 +165,17 @@ func (b *batch) answer(response *pb.Response) {
 		s.memory.Release(b.held)
 	}
 	b.deliver(a)
+	return size
+}
+
+func shedByBackend(refusal *pb.Error) bool {
+	return refusal.GetCode() == pb.Code_CODE_OVERLOADED && refusal != errNoTime
+}
+
+// releaseLater keeps the memory of a request that another node has shed for the second that its caller is told to wait.
+//
+// A payer's memory is all that bounds what it can send on to the others. If a refusal freed it at once, a flood of
+// 3 MiB commits would be carried to their leader, and decoded and shed there, as fast as the network goes.
+func (s *Server) releaseLater(held quota.Holding) {
+	time.AfterFunc(time.Second, func() { s.memory.Release(held) })
 }

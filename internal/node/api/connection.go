@@ -1,119 +1,134 @@
 package api
 
 import (
-	"cmp"
-	"context"
-	"maps"
+	"io"
 	"net"
-	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 )
 
-// connections bounds the memory that gRPC and net/http hold for callers: buffers, headers, messages that are half
-// received and answers that are not yet taken.
+// connection is a caller's TCP connection, beneath any TLS. It is where callers meet the gate.
 //
-// Those libraries take such memory without asking, and give it back only when a connection closes. So each
-// connection keeps count of what it makes them hold, and when all of them hold too much, the credential that holds
-// the most loses connections. To refuse new ones instead would let whoever came first lock the operator out.
-type connections struct {
-	limit   int64
-	held    atomic.Int64
-	evicted atomic.Uint64
-	// newcomers is the half of the memory that connections may have while they are spared.
-	newcomers *semaphore.Weighted
-
-	mu     sync.Mutex
-	all    map[*connection]struct{}
-	opened uint64
-}
-
-func newConnections(limit int) *connections {
-	return &connections{limit: int64(limit), newcomers: semaphore.NewWeighted(int64(limit) / 2), all: map[*connection]struct{}{}}
-}
-
-// An operator's new connection is a stranger's too, until its headers have come, and a flood of strangers can fill the
-// memory in less than a round trip. So a connection is spared for graceTime, unless it holds more than a trifle: enough
-// to shake hands and send its headers. While too many are spared, the next ones wait in the kernel.
-//
-// The operator's may be the last of 4,096 there, and the smallest node spares a hundred at once. So graceTime must be
-// short, or those who send nothing would keep it waiting for most of a minute. A caller who is further away than that
-// is protected by its address instead: see users.
-const (
-	graceTime = 100 * time.Millisecond
-	trifle    = headerGrowth * httpBufferBytes
-)
-
-// connection is a caller's TCP connection, beneath any TLS.
+// Bytes that are read from it are handed over only in a turn, which lasts until the next read. So whatever TLS,
+// net/http or gRPC then do with those bytes is done in that turn and charged for, whether or not a handler of
+// ours ever hears of it. Code that is about to wait for anything else calls pause.
 type connection struct {
 	net.Conn
-	table   *connections
-	number  uint64     // rises with each connection
-	base    int        // what it holds when it is idle
-	address netip.Addr // of the caller
-
-	spared atomic.Bool
+	table  *connections
+	number uint64 // rises with each connection
+	turn   *gate.Turn
+	closed chan struct{}
+	// handled is set while an HTTP handler has the turn. net/http then keeps a read open to see whether the caller leaves.
+	handled atomic.Bool
+	wasRead bool // belongs to whoever reads
 
 	mu      sync.Mutex
-	held    int
-	closed  bool
-	user    string // the last credential that it showed, or empty for a stranger
-	onClose func() // if set, must not block
+	owner   *owner // nil once it is closed
+	held    int    // bytes of memory
+	inbound int    // the part of held that is in messages which have not been admitted
+	// privilege is the owner whose one large message at a time is this connection's, if any. See receive.
+	privilege *owner
+	credit    time.Duration
+	// A small stranger is not closed before sparedUntil, nor while it waits for one of its first turns.
+	sparedUntil machine.Instant
+	turns       int
+	waiting     bool
 }
 
-// listen has a listener's connections counted, each as at least so many bytes.
-func (t *connections) listen(l net.Listener, base int) net.Listener {
-	return listener{l, t, max(base, int(t.limit)/limits.ClientConnections)}
-}
-
-type listener struct {
-	net.Listener
-	table *connections
-	base  int
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	t := l.table
-	_ = t.newcomers.Acquire(context.Background(), int64(l.base+trifle)) // Only a context could make it fail.
-	t.mu.Lock()
-	t.opened++
-	c := &connection{Conn: accepted, table: t, number: t.opened, base: l.base, address: accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()}
-	c.spared.Store(true)
-	t.all[c] = struct{}{}
-	t.mu.Unlock()
-	time.AfterFunc(graceTime, c.endGrace)
-	c.hold(l.base)
-	return c, nil
-}
-
-func (c *connection) endGrace() {
-	if c.spared.Load() && c.spared.Swap(false) {
-		c.table.newcomers.Release(int64(c.base + trifle))
-	}
-}
-
-// hold adds to what the connection holds, or takes from it. It may close this connection or others.
-func (c *connection) hold(bytes int) {
+// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood.
+func (c *connection) payer() (gate.Kind, quota.Payer) {
 	c.mu.Lock()
-	if c.closed {
-		bytes = 0
+	defer c.mu.Unlock()
+	if c.owner == nil {
+		return gate.Stranger, quota.Payer{}
 	}
-	if c.held += bytes; c.held > c.base+trifle {
-		c.endGrace()
+	return c.owner.pool.kind, c.owner.payer.Part(c.number)
+}
+
+// pause ends the connection's turn, if it has one.
+func (c *connection) pause() { c.turn.End() }
+
+// resume waits for the connection's next turn, unless it has one.
+func (c *connection) resume() {
+	kind, payer := c.payer()
+	if kind == gate.Stranger {
+		defer c.spareWhileWaiting()()
 	}
+	c.turn.Begin(kind, payer)
+	if c.isClosed() {
+		c.pause()
+	}
+}
+
+func (c *connection) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	if c.handled.Load() {
+		return c.Conn.Read(p)
+	}
+	c.pause()
+	n, err := c.Conn.Read(p)
+	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
+	if (n > 0 || !c.wasRead) && !c.handled.Load() {
+		c.wasRead = true
+		c.resume()
+	}
+	return n, err
+}
+
+// sendByteTime is what a byte takes to encrypt and to give to the kernel. A write cannot be timed, since it may wait for the caller.
+const sendByteTime = time.Nanosecond
+
+func (c *connection) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	_, payer := c.payer()
+	c.table.usage.Charge(payer, time.Duration(n)*sendByteTime)
+	return n, err
+}
+
+func (c *connection) Close() error {
+	c.table.mu.Lock()
+	c.table.transfer(c, nil)
+	c.table.mu.Unlock()
+	c.pause()
+	return c.Conn.Close()
+}
+
+// hold adds to the memory that the connection holds, or takes from it. It may close this connection or others.
+func (c *connection) hold(bytes int) { c.change(bytes, 0) }
+
+// arrived is hold for the bytes of messages. It is called with their negative once they are admitted or refused.
+func (c *connection) arrived(bytes int) {
+	if c.change(bytes, bytes); bytes < 0 {
+		c.yield()
+	}
+}
+
+func (c *connection) change(held, inbound int) {
+	c.mu.Lock()
+	o := c.owner
+	if o == nil {
+		c.mu.Unlock()
+		return
+	}
+	c.held, c.inbound = c.held+held, c.inbound+inbound
+	o.inbound.Add(int64(inbound))
+	over := o.pool.held.Add(int64(held)) > o.pool.limit
 	c.mu.Unlock()
-	if c.table.held.Add(int64(bytes)) > c.table.limit && bytes > 0 {
-		c.table.evict()
+	if over && held > 0 {
+		c.table.evict(o.pool, o.pool.limit)
 	}
 }
 
@@ -121,102 +136,102 @@ func (c *connection) hold(bytes int) {
 func (c *connection) crowded() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return int64(c.held) > c.table.limit/4
+	return int64(c.held) > c.table.known.share()
 }
 
-func (c *connection) usedBy(credential string) {
+// park holds a request that is to wait for memory, unless its owner has a whole share of those already.
+func (c *connection) park(bytes int) (unpark func(), parked bool) {
+	c.mu.Lock()
+	o := c.owner
+	c.mu.Unlock()
+	if o == nil {
+		return nil, false
+	}
+	if o.parked.Add(int64(bytes)) > max(o.pool.share(), int64(bytes)) {
+		o.parked.Add(-int64(bytes))
+		return nil, false
+	}
+	c.hold(bytes)
+	return func() {
+		c.hold(-bytes)
+		o.parked.Add(-int64(bytes))
+	}, true
+}
+
+const (
+	// smallInbound is what a connection may receive, whatever its owner's other connections hold.
+	smallInbound = 32 << 10
+	// A connection that others wait for may be silent for mostCredit, and earns creditPerByte: it must keep up 1 MB a second.
+	mostCredit    = 100 * time.Millisecond
+	creditPerByte = time.Microsecond
+)
+
+// receive reads more of a message, from above TLS. The rest of the message will take so much memory, if that is known.
+//
+// While an owner's messages that are half received take more than its share, one of its connections is read at a time,
+// and the other large messages wait in the kernel. If all were read side by side, the memory would be full before any
+// was whole. Nothing is set aside for bytes that have not come, so a client that stalls holds only what it has sent.
+func (c *connection) receive(from io.Reader, p []byte, rest int) (int, error) {
+	c.mu.Lock()
+	o, privileged, credit := c.owner, c.privilege != nil, c.credit
+	free := o == nil || c.inbound <= smallInbound || o.inbound.Load() <= o.pool.share()
+	c.mu.Unlock()
+	if free {
+		if privileged {
+			c.yield()
+		}
+		return from.Read(p)
+	}
+	if !privileged {
+		if c.pause(); !c.awaitPrivilege(o, rest) {
+			return 0, net.ErrClosed
+		}
+		credit = mostCredit
+	}
+	began, stalled := time.Now(), time.AfterFunc(credit, c.yield)
+	n, err := from.Read(p)
+	stalled.Stop()
+	c.mu.Lock()
+	c.credit = min(mostCredit, credit-time.Since(began)+time.Duration(n)*creditPerByte)
+	c.mu.Unlock()
+	if err != nil && err != io.EOF || c.isClosed() {
+		c.yield()
+	}
+	return n, err
+}
+
+// awaitPrivilege reports false if the connection closes first.
+//
+// If the owner's stalled connections leave no room for the rest of the message, it lets smaller ones go ahead for as long
+// as a burst may last. Then it goes on, and if that fills the pool, the stalled connections are the largest and are closed.
+func (c *connection) awaitPrivilege(o *owner, rest int) bool {
+	for began := time.Now(); ; time.Sleep(mostCredit) {
+		select {
+		case o.privilege <- struct{}{}:
+		case <-c.closed:
+			return false
+		}
+		if o.inbound.Load()+int64(rest) <= o.pool.limit-o.pool.share() || time.Since(began) > quota.BurstPatience {
+			break
+		}
+		<-o.privilege
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.user = credential
-	c.endGrace()
+	c.privilege = o
+	return true
 }
 
-// whenClosed has f called when the connection is closed or evicted, for a goroutine that is not reading and would not notice.
-func (c *connection) whenClosed(f func()) {
+// yield lets another of the owner's connections receive a large message.
+func (c *connection) yield() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.onClose = f; c.closed {
-		f()
-	}
+	c.yieldLocked()
 }
 
-func (c *connection) Close() error {
-	c.table.mu.Lock()
-	c.forget()
-	c.table.mu.Unlock()
-	return c.Conn.Close()
-}
-
-// forget is called with the table's lock held.
-func (c *connection) forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.table.held.Add(-int64(c.held))
-	c.held, c.closed = 0, true
-	if c.onClose != nil {
-		c.onClose()
+func (c *connection) yieldLocked() {
+	if c.privilege != nil {
+		<-c.privilege.privilege
+		c.privilege = nil
 	}
-	c.endGrace()
-	delete(c.table.all, c)
-}
-
-// evict closes connections until an eighth of the memory is free, so that it need not soon look at them all again.
-func (t *connections) evict() {
-	var doomed []*connection
-	t.mu.Lock()
-	// What is held is read once, before the connections are weighed. A flood goes on growing meanwhile, and to
-	// make room for that as well would go through the whole list, down to the operator's connection.
-	if held := t.held.Load(); held > t.limit {
-		for users := t.users(); len(users) > 0 && held > t.limit-t.limit/8; {
-			u := slices.MaxFunc(users, func(a, b *user) int { return cmp.Compare(a.held, b.held) })
-			worst := u.connections[0]
-			worst.forget()
-			held -= int64(worst.bytes)
-			doomed, u.held, u.connections = append(doomed, worst.connection), u.held-worst.bytes, u.connections[1:]
-			users = slices.DeleteFunc(users, func(u *user) bool { return len(u.connections) == 0 })
-		}
-	}
-	t.mu.Unlock()
-	t.evicted.Add(uint64(len(doomed)))
-	for _, c := range doomed {
-		_ = c.Conn.Close() // It fails only if its server has closed it meanwhile.
-	}
-}
-
-// user is the connections of one credential, or of all strangers, with the first to be closed at the front: those
-// from the address that holds the most, of those the largest, and then the oldest.
-type user struct {
-	held        int
-	connections []weighed
-	byAddress   map[netip.Addr]int
-}
-
-type weighed struct {
-	*connection
-	bytes int
-}
-
-func (t *connections) users() []*user {
-	byName := map[string]*user{}
-	for c := range t.all {
-		if c.spared.Load() {
-			continue
-		}
-		c.mu.Lock()
-		name, held := c.user, c.held
-		c.mu.Unlock()
-		u := byName[name]
-		if u == nil {
-			u = &user{byAddress: map[netip.Addr]int{}}
-			byName[name] = u
-		}
-		u.held, u.connections = u.held+held, append(u.connections, weighed{c, held})
-		u.byAddress[c.address] += held
-	}
-	for _, u := range byName {
-		slices.SortFunc(u.connections, func(a, b weighed) int {
-			return cmp.Or(cmp.Compare(u.byAddress[b.address], u.byAddress[a.address]), cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.number, b.number))
-		})
-	}
-	return slices.Collect(maps.Values(byName))
 }

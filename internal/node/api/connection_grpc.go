@@ -17,9 +17,8 @@ import (
 
 // What gRPC holds, beyond messages.
 const (
-	grpcConnectionBytes = 2*socketBufferBytes + 64<<10 // with its goroutines and TLS
-	grpcCallBytes       = 32 << 10                     // its goroutines and headers
-	messageHeaderBytes  = 5
+	grpcCallBytes      = 32 << 10 // its goroutines and headers
+	messageHeaderBytes = 5
 	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a crumb: a frame of
 	// under crumbBytes. A message of 1 MiB in frames of one byte would take 64.
 	frameOverheadBytes = 64
@@ -72,6 +71,9 @@ type grpcConnection struct {
 	inData     bool
 	inCrumb    bool
 
+	// writing is held while gRPC writes.
+	writing sync.Mutex
+
 	mu     sync.Mutex
 	unread int
 	// crumbs is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
@@ -110,8 +112,22 @@ func connectionOf(call context.Context) *grpcConnection {
 	return from.AuthInfo.(*grpcConnection)
 }
 
+func (c *grpcConnection) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.securedConnection.Write(p)
+}
+
+// Read waits for a write that is under way. gRPC answers some frames by itself, such as a call with the wrong content
+// type, and queues those answers without limit. So a caller who takes nothing must be able to send nothing.
 func (c *grpcConnection) Read(p []byte) (int, error) {
-	n, err := c.securedConnection.Read(p)
+	c.raw.pause()
+	c.writing.Lock()
+	c.writing.Unlock() //nolint:staticcheck // it only waits
+	n, err := c.raw.receive(c.securedConnection, p, 0)
+	if n > 0 {
+		c.raw.resume() // TLS may have had these bytes already.
+	}
 	if data, crumbs := c.dataIn(p[:n]); data > 0 {
 		c.change(data, crumbs, 0)
 	}
@@ -157,9 +173,10 @@ func (c *grpcConnection) change(unread, crumbs, calls int) {
 		c.unread = 0
 	}
 	c.crumbs = min(c.crumbs+crumbs, c.unread)
-	more := c.unread + c.crumbs*frameOverheadBytes - before + calls*grpcCallBytes
+	more := c.unread + c.crumbs*frameOverheadBytes - before
 	c.mu.Unlock()
-	c.raw.hold(more)
+	c.raw.arrived(more)
+	c.raw.hold(calls * grpcCallBytes)
 }
 
 // countStream is the interceptor of every streaming call.

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -10,99 +12,142 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 )
 
-// What net/http holds.
-const (
-	httpConnectionBytes = 48 << 10 // its buffers, its goroutines and TLS
-	httpBufferBytes     = 4 << 10  // that it may have read beyond the request that it is serving
-	// A header of five bytes takes 120 once it is parsed, and headers are parsed as they arrive.
-	parsedHeaderBytes = 120
-	headerGrowth      = parsedHeaderBytes / 5
-)
+// parsedHeaderBytes is what a line of headers takes beyond its own bytes. net/http parses them as they arrive.
+const parsedHeaderBytes = 120
 
-// httpConnection counts the headers of the request that is arriving or being served. Bodies and answers are
-// charged to their payers, since a handler has them and can refuse them.
+// httpConnection is a connection to the HTTP port, above any TLS. It counts the headers and the body of the request
+// that is arriving or being served. An answer is charged to its payer, since a handler has it and can refuse it.
 type httpConnection struct {
-	*connection
+	net.Conn
+	raw *connection
 
-	headersMu sync.Mutex
-	serving   bool
-	lastRead  int // bytes on the wire
-	headers   int // bytes in memory
+	mu                sync.Mutex
+	lastRead, headers int // bytes in memory
+
+	body int // likewise, and it belongs to the handler
 }
 
-type httpListener struct{ net.Listener }
+type httpListener struct {
+	net.Listener
+	security *tls.Config
+}
 
 func (l httpListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &httpConnection{connection: accepted.(*connection)}, nil
+	c := &httpConnection{Conn: accepted, raw: accepted.(*connection)}
+	if l.security != nil {
+		c.Conn = tls.Server(accepted, l.security) // The first read shakes hands, within the time for the headers.
+	}
+	return c, nil
 }
 
 func (c *httpConnection) Read(p []byte) (int, error) {
-	n, err := c.connection.Read(p)
-	if n > 0 {
+	n, err := c.Conn.Read(p)
+	if n > 0 && !c.raw.handled.Load() {
 		c.recount(func() {
-			if c.lastRead = n; !c.serving {
-				c.headers = min(c.headers+headerGrowth*n, headerGrowth*(limits.HeaderBytes+httpBufferBytes))
-			}
+			c.lastRead = n + parsedHeaderBytes*bytes.Count(p[:n], []byte("\n"))
+			c.headers = min(c.headers+c.lastRead, parsedHeaderBytes*limits.HeaderBytes/4)
 		})
 	}
 	return n, err
 }
 
-// serve counts a request's headers as what they have turned out to be.
-func (c *httpConnection) serve(r *http.Request) {
+// Write gives up the turn, since the caller may not be reading. A handler then waits for another, so one that writes
+// in many pieces takes many turns.
+func (c *httpConnection) Write(p []byte) (int, error) {
+	c.raw.pause()
+	n, err := c.Conn.Write(p)
+	if c.raw.handled.Load() {
+		c.raw.resume()
+	}
+	return n, err
+}
+
+// CloseWrite is what net/http calls before it sleeps for half a second, on a connection whose request it will not read.
+func (c *httpConnection) CloseWrite() error {
+	c.raw.pause()
+	return nil
+}
+
+// handle runs a handler in the connection's turn. Requests that were sent together come out of one read, and take a turn each.
+func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	size := 3 * len(r.RequestURI) // as it came, unescaped, and as parameters
 	for name, values := range r.Header {
 		for _, value := range values {
 			size += parsedHeaderBytes + len(name) + len(value)
 		}
 	}
-	c.recount(func() { c.serving, c.headers = true, size })
-}
-
-// rest forgets a request. The last bytes that were read may have had the start of the next.
-func (c *httpConnection) rest() {
-	c.recount(func() { c.serving, c.headers = false, headerGrowth*min(c.lastRead, httpBufferBytes) })
+	c.raw.handled.Store(true)
+	c.recount(func() { c.headers = size })
+	defer func() {
+		c.consumed()
+		c.recount(func() { c.headers = c.lastRead }) // The last read may have had the start of the next request.
+		c.raw.handled.Store(false)
+	}()
+	if r.Body != http.NoBody {
+		r = new(*r) // net/http looks at the type of its own request's body
+		r.Body = &countedBody{ReadCloser: r.Body, of: c}
+	}
+	c.raw.resume()
+	handler.ServeHTTP(w, r)
 }
 
 func (c *httpConnection) recount(change func()) {
-	c.headersMu.Lock()
+	c.mu.Lock()
 	before := c.headers
 	change()
 	more := c.headers - before
-	c.headersMu.Unlock()
-	c.hold(more)
+	c.mu.Unlock()
+	c.raw.hold(more)
+}
+
+// countedBody charges the connection twice for each byte, since a body's room doubles as it fills.
+type countedBody struct {
+	io.ReadCloser
+	of         *httpConnection
+	discarding bool
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	c := b.of.raw
+	c.pause()
+	defer c.resume()
+	n, err := c.receive(b.ReadCloser, p, 0)
+	if !b.discarding {
+		b.of.body += 2 * n
+		c.arrived(2 * n)
+	}
+	return n, err
+}
+
+// Discard implements [rest.Discarder].
+func (b *countedBody) Discard() {
+	b.discarding = true
+	b.of.consumed()
+}
+
+// consumed notes that the body has been admitted or refused.
+func (c *httpConnection) consumed() {
+	c.raw.arrived(-c.body)
+	c.body = 0
 }
 
 type connectionKey struct{}
-
-func beneathTLS(conn net.Conn) *httpConnection {
-	if secured, is := conn.(*tls.Conn); is {
-		conn = secured.NetConn()
-	}
-	return conn.(*httpConnection)
-}
 
 func httpConnectionOf(request context.Context) *httpConnection {
 	return request.Value(connectionKey{}).(*httpConnection)
 }
 
-// countHeaders has a server tell its connections where each request begins and ends.
-func countHeaders(server *http.Server) {
+// gated has every request of a server, whatever its path, handled in its connection's turn.
+func gated(server *http.Server) *http.Server {
 	handler := server.Handler
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, beneathTLS(conn))
+		return context.WithValue(ctx, connectionKey{}, conn.(*httpConnection))
 	}
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		httpConnectionOf(r.Context()).serve(r)
-		handler.ServeHTTP(w, r)
-	})
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateIdle {
-			beneathTLS(conn).rest()
-		}
-	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { httpConnectionOf(r.Context()).handle(handler, w, r) })
+	server.DisableGeneralOptionsHandler = true
+	return server
 }

@@ -3,16 +3,24 @@ package api
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"net"
-	"net/netip"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -50,47 +58,108 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 		}
 	}
 	await(func() bool {
-		return s.connections.held.Load() == grpcConnectionBytes+grpcCallBytes && s.memory.Held() == 0
+		return s.connections.known.held.Load() == connectionBytes+grpcCallBytes && s.memory.Held() == 0
 	})
 }
 
-func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
-	table := newConnections(8 << 20)
-	socket := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer socket.Close()
-	accept := func(user string, held int) *connection {
-		caller := must(net.Dial("tcp", socket.Addr().String()))
-		t.Cleanup(func() { caller.Close() })
-		c := must(table.listen(socket, 1<<10).Accept()).(*connection)
-		c.usedBy(user)
+// remote is a connection from an address.
+type remote struct {
+	net.Conn
+	address string
+}
+
+func (r remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(r.address)} }
+
+// opener returns a table of 8 MiB, and a function that adds a connection to it: a stranger's if the credential is empty.
+func opener() (*connections, func(address, credential string, held int) *connection) {
+	usage := &quota.Usage{}
+	var now atomic.Int64 // A whole grace passes between any two readings.
+	table := newConnections(gate.New(usage, 1, 1), usage, func() machine.Instant { return machine.Instant(now.Add(int64(longestAccept))) }, 8<<20)
+	return table, func(address, credential string, held int) *connection {
+		near, _ := net.Pipe()
+		c := table.open(remote{near, address})
+		if credential != "" {
+			c.usedBy(credential)
+		}
 		c.hold(held)
 		return c
 	}
-	operator, importer, firstOfMany := accept("operator", 0), accept("importer", 2<<20), accept("hog", 256<<10)
+}
+
+func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
+	table, open := opener()
+	operator, importer, firstOfMany := open("", "operator", 0), open("", "importer", 2<<20), open("", "hog", 256<<10)
 	for range 40 {
-		accept("hog", 256<<10)
+		open("", "hog", 256<<10)
 	}
-	if operator.closed || importer.closed || !firstOfMany.closed || table.held.Load() > table.limit {
-		t.Errorf("closed: the operator's %v, the importer's %v, the hog's %v; %d bytes are held", operator.closed, importer.closed, firstOfMany.closed, table.held.Load())
+	if held := table.known.held.Load(); operator.isClosed() || importer.isClosed() || !firstOfMany.isClosed() || held > table.known.limit {
+		t.Errorf("closed: the operator's %v, the importer's %v, the hog's %v; %d bytes are held", operator.isClosed(), importer.isClosed(), firstOfMany.isClosed(), held)
 	}
 }
 
-func TestStrangersFromOneAddressDoNotCrowdOutOneFromAnother(t *testing.T) {
-	table := newConnections(8 << 20)
-	open := func(address string) *connection {
-		near, _ := net.Pipe()
-		table.opened++
-		c := &connection{Conn: near, table: table, number: table.opened, address: netip.MustParseAddr(address)}
-		table.all[c] = struct{}{}
-		c.hold(grpcConnectionBytes)
-		return c
+func TestStrangersCrowdOutOnlyStrangersFromTheirOwnAddress(t *testing.T) {
+	_, open := opener()
+	application, slowOperator, firstOfMany := open("192.0.2.2", "shop", 7<<20), open("192.0.2.1", "", 0), open("192.0.2.2", "", 0)
+	for range 1000 {
+		open("192.0.2.2", "", 0)
 	}
-	slowOperator, firstOfMany := open("192.0.2.1"), open("192.0.2.2")
-	for range 100 {
-		open("192.0.2.2")
+	if application.isClosed() || slowOperator.isClosed() || !firstOfMany.isClosed() {
+		t.Errorf("closed: the application's %v, the operator's %v, the flood's first %v", application.isClosed(), slowOperator.isClosed(), firstOfMany.isClosed())
 	}
-	if slowOperator.closed || !firstOfMany.closed {
-		t.Errorf("closed: the operator's %v, the flood's first %v", slowOperator.closed, firstOfMany.closed)
+}
+
+// The charge decides how many connections a node keeps: 10,000 must fit in the 512 MiB that a node of 4 GiB has for them.
+func TestAQuietConnectionTakesNoMoreThanItIsChargedFor(t *testing.T) {
+	const count = 200
+	if 10_000*connectionBytes > 512<<20 {
+		t.Error("10,000 connections do not fit")
+	}
+	batch := frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: slices.Repeat([]*pb.Request{get(1, "acme")}, 50)}), false)
+	for name, sent := range map[string]string{
+		"HTTP":   "GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\n\r\n",
+		"frames": frames.Preface + string(frames.Wrap([]byte("Bearer "+tenantToken), false)) + string(batch),
+		"gRPC":   http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
+	} {
+		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		go map[bool]func(net.Listener) error{true: s.ServeHTTPOn, false: s.ServeGRPCOn}[name == "HTTP"](listener)
+		before := liveBytes()
+		for range count {
+			conn := must(net.Dial("tcp", listener.Addr().String()))
+			defer conn.Close()
+			must(io.WriteString(conn, sent))
+			must(conn.Read(make([]byte, 1)))
+		}
+		const tlsBytes = 8 << 10
+		took := (liveBytes()-before)/count + tlsBytes
+		if t.Logf("%s: %d bytes", name, took); took > connectionBytes {
+			t.Errorf("a quiet connection of %s takes %d bytes", name, took)
+		}
+	}
+}
+
+// gRPC refuses a call with a bad content type before any of our code sees it, and quotes the type in a refusal that it queues.
+func TestACallerWhoTakesNoAnswersIsNotReadFrom(t *testing.T) {
+	s, _ := start(t, &script{})
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeGRPCOn(listener)
+	caller := must(net.Dial("tcp", listener.Addr().String()))
+	defer caller.Close()
+	before, headers := liveBytes(), new(bytes.Buffer)
+	must(io.WriteString(caller, http2.ClientPreface))
+	framer, encoder := http2.NewFramer(caller, nil), hpack.NewEncoder(headers)
+	must(0, framer.WriteSettings())
+	const calls, typeBytes = 10_000, 8 << 10
+	for id := uint32(1); id < 2*calls; id += 2 {
+		headers.Reset()
+		must(0, encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: strings.Repeat("\\", typeBytes)}))
+		must(0, caller.SetWriteDeadline(time.Now().Add(time.Second)))
+		if framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true}) != nil {
+			break
+		}
+	}
+	if took := liveBytes() - before; took > calls*typeBytes/10 {
+		t.Errorf("the node holds %d MiB for one stranger", took>>20)
 	}
 }
 
@@ -103,7 +172,7 @@ func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 		caller := must(net.Dial("tcp", listener.Addr().String()))
 		defer caller.Close()
 		framer := beginCommit(caller)
-		await(func() bool { return s.connections.held.Load() == grpcConnectionBytes+grpcCallBytes })
+		await(func() bool { return s.connections.known.held.Load() == connectionBytes+grpcCallBytes })
 		before := liveBytes()
 		for piece := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, 2*sent), make([]byte, sent)...), frameBytes) {
 			must(0, framer.WriteData(1, false, piece))
@@ -111,7 +180,7 @@ func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 		must(0, framer.WritePing(false, [8]byte{}))
 		for must(framer.ReadFrame()).Header().Type != http2.FramePing {
 		}
-		if took, charged := liveBytes()-before, s.connections.held.Load(); took > charged*3/2+unrelatedBytes {
+		if took, charged := liveBytes()-before, s.connections.known.held.Load(); took > charged*3/2+unrelatedBytes {
 			t.Errorf("in frames of %d it took %d bytes, and was charged for %d", frameBytes, took, charged)
 		}
 	}
@@ -137,31 +206,24 @@ func liveBytes() int64 {
 	runtime.GC() // which empties the pools
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
+	return int64(stats.HeapAlloc + stats.StackInuse)
 }
 
 // A flood goes on growing while the table chooses whom to close, and those who grew wait for their own turn at it.
 func TestNoBystanderIsClosedForWhatAFloodTookDuringAnEviction(t *testing.T) {
-	table := newConnections(8 << 20)
-	open := func(user string) *connection {
-		near, _ := net.Pipe()
-		c := &connection{Conn: near, table: table, user: user}
-		table.all[c] = struct{}{}
-		c.hold(httpConnectionBytes)
-		return c
-	}
-	operator, hog := open("operator"), open("hog")
+	table, open := opener()
+	operator, hog := open("", "operator", 0), open("", "hog", 0)
 	var evicting sync.WaitGroup
 	operator.mu.Lock()
 	evicting.Go(func() { hog.hold(8 << 20) })
 	await(func() bool {
 		stacks := make([]byte, 1<<20)
-		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*connections).users"))
+		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*connections).weigh"))
 	})
-	table.held.Add(8 << 20)
+	table.known.held.Add(8 << 20)
 	operator.mu.Unlock()
 	evicting.Wait()
-	if operator.closed || !hog.closed {
-		t.Errorf("closed: the operator's %v, the hog's %v", operator.closed, hog.closed)
+	if operator.isClosed() || !hog.isClosed() {
+		t.Errorf("closed: the operator's %v, the hog's %v", operator.isClosed(), hog.isClosed())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"weak"
@@ -56,11 +57,15 @@ func TestNoFieldSwellsBeyondItsCharge(t *testing.T) {
 	for _, caller := range []*pb.Credential{{Role: auth.Admin}, {Role: auth.Tenant, Tenant: "acme"}} {
 		for _, copies := range []int{limits.MessageFields, limits.CommitOps, limits.MoveTenants, 2 * limits.MoveTenants} {
 			repeating((&pb.Request{}).ProtoReflect().Descriptor(), copies, func(path string, encoded []byte) {
-				var request *pb.Request
+				var p pass
 				var refusal *pb.Error
-				took, most := allocated(func() { request, refusal = s.decode(t.Context(), caller, encoded) }), refusalBytes
-				if refusal == nil && auth.Authorize(caller, request) == nil {
-					most += growth * quota.Weight(request, len(encoded))
+				took, most := allocated(func() {
+					if p, refusal = s.admitEncoded(caller, encoded); refusal == nil {
+						s.memoryOf(&p).Release(p.held)
+					}
+				}), refusalBytes
+				if p.request.Body != nil && refusal != errNoMemory && auth.Authorize(caller, p.request) == nil {
+					most += growth * quota.Weight(p.request, len(encoded))
 				}
 				if took > most {
 					t.Errorf("%d copies of %s from the role %s took %d bytes, and may take %d; the refusal was %v", copies, path, caller.Role, took, most, refusal)
@@ -75,10 +80,30 @@ func TestARequestIsNotDecodedWithoutRoomForIt(t *testing.T) {
 	caller := &pb.Credential{Name: "shop", Role: auth.Application}
 	s.memory.Charge(quota.Holding{Payer: quota.PayerOf("shop", "hog"), Bytes: memoryBytes / 2})
 	for tenant, want := range map[string]*pb.Error{"hog": errNoMemory, "acme": nil} {
-		encoded := must((&pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: make([]*pb.Op, limits.CommitOps)}}}).MarshalVT())
-		request, refusal := s.decode(t.Context(), caller, encoded)
-		if decoded := len(request.GetCommit().GetOps()) > 0; refusal != want || decoded != (want == nil) {
+		encoded := must((&pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: slices.Repeat([]*pb.Op{{Key: "k"}}, limits.CommitOps)}}}).MarshalVT())
+		p, refusal := s.admitEncoded(caller, encoded)
+		if decoded := len(p.request.GetCommit().GetOps()) > 0; refusal != want || decoded != (want == nil) {
 			t.Errorf("%s got %v, and decoded is %v", tenant, refusal, decoded)
+		}
+	}
+}
+
+func TestUnknownFieldsGoNoFurtherThanTheDoor(t *testing.T) {
+	s, _ := start(t, &script{})
+	const unknownField = 1000
+	for _, size := range []int{0, 1 << 20} {
+		for _, within := range []func(*pb.Request) protoreflect.ProtoMessage{
+			func(r *pb.Request) protoreflect.ProtoMessage { return r },
+			func(r *pb.Request) protoreflect.ProtoMessage { return r.GetCommit() },
+			func(r *pb.Request) protoreflect.ProtoMessage { return r.GetCommit().Ops[0] },
+		} {
+			plain := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}}}}
+			padded := plain.CloneVT()
+			within(padded).ProtoReflect().SetUnknown(wrap(unknownField, make([]byte, size)))
+			p, refusal := s.admitEncoded(&pb.Credential{Role: auth.Admin}, must(padded.MarshalVT()))
+			if refusal != nil || p.request.SizeVT() != plain.SizeVT() {
+				t.Errorf("%d bytes were admitted of a request of %d; the refusal was %v", p.request.SizeVT(), plain.SizeVT(), refusal)
+			}
 		}
 	}
 }
@@ -111,7 +136,7 @@ func TestARequestThatWaitsDoesNotKeepItsClosedConnection(t *testing.T) {
 func onlyConnection(s *Server) (only weak.Pointer[connection]) {
 	s.connections.mu.Lock()
 	defer s.connections.mu.Unlock()
-	for c := range s.connections.all {
+	for c := range s.connections.known.owners["shop"].connections {
 		only = weak.Make(c)
 	}
 	return only

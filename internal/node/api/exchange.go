@@ -12,7 +12,9 @@ import (
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -26,12 +28,13 @@ type wire interface {
 	send(*parcel) error
 }
 
-// exchange is one stream of batches. One goroutine receives and admits, the server's workers read, and one
+// exchange is one stream of batches. One goroutine receives and admits, others may read, and one
 // goroutine sends; the backend's replies only join a queue. Over plain frames the first usually does it all: see attend.
 type exchange struct {
 	server  *Server
 	wire    wire
 	from    *connection
+	turn    *gate.Turn // of the goroutine that receives
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	spell   *spell // in which it began
@@ -43,8 +46,7 @@ type exchange struct {
 
 	// These belong to the goroutine that receives.
 	readBatches periodCount
-	recentPings periodCount
-	slowUntil   machine.Instant // until when it leaves all reads to the workers
+	slowUntil   machine.Instant // until when it leaves all reads to other goroutines
 
 	// sending is held while a message is taken from the queue and sent.
 	sending sync.Mutex
@@ -57,24 +59,24 @@ type exchange struct {
 	bulkyNext    bool
 	queued       int // answers in the queues
 	open         int // requests whose answers have not been sent
-	working      int // batches with the workers
+	working      int // batches whose first reads have yet to be made
 	lastSent     machine.Instant
 	attended     bool // the goroutine that receives is about to send what is queued
 	roundEnding  bool // the backend is about to call endRound
-	pinged       bool // a ping is with the workers
+	pinged       bool // a ping waits for its turn
 	ponged       bool // a ping awaits its answer
 	closing      bool // end once nothing is open
 	ended        bool
 }
 
 // exchange serves a stream until it ends. Its caller must then end the wire, which unblocks the calls on that.
-func (s *Server) exchange(ctx context.Context, wire wire, from *connection) error {
-	if s.thaw.abandoned(ctx) {
+func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn *gate.Turn) error {
+	if s.thaw.recent() && !clock.Sleep(ctx, hangUpWait) {
 		return ctx.Err()
 	}
 	s.meter.streams.Inc()
 	defer s.meter.streams.Dec()
-	e := &exchange{server: s, wire: wire, from: from, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	e := &exchange{server: s, wire: wire, from: from, turn: turn, wake: make(chan struct{}, 1), flush: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
 	e.stuck.Stop()
@@ -108,68 +110,38 @@ func (e *exchange) close() {
 	signal(e.wake)
 }
 
-// keptFrameBytes is the largest batch whose memory is kept for the next.
-const keptFrameBytes = 16 << 10
-
 func (e *exchange) receive() {
+	defer e.turn.End()
 	var frame codec.Frame
 	var encoded [][]byte
-	if caller, refusal := e.server.caller(e.ctx); refusal == nil { // or a caller that is held back would just open another stream
-		e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), 0, e.server.now())
-	}
 	for e.awaitRoom() {
 		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) {
 			e.close()
 			return
 		} else if err != nil {
-			e.chargeUnfinished(len(frame))
 			e.end(err)
 			return
 		}
+		e.turn.Begin(e.from.payer())
 		caller, refusal := e.server.caller(e.ctx)
-		if refusal != nil {
-			e.end(refusal)
-			return
+		if refusal == nil {
+			encoded, refusal = validate.Batch(encoded[:0], frame)
 		}
-		encoded, refusal = validate.Batch(encoded[:0], frame)
-		wasted := paddingTime(frame, encoded)
+		var batches []*batch
 		switch {
 		case refusal != nil:
+			e.end(refusal)
 		case len(encoded) == 0:
 			e.ping()
-			wasted += e.pingTime(caller)
 		default:
-			wasted += e.admit(caller, encoded)
+			batches = e.admit(caller, encoded)
 		}
 		e.wire.consumed(len(frame))
-		if cap(frame) > keptFrameBytes || cap(encoded) > keptFrameBytes/32 {
+		if cap(frame) > readBufferBytes || cap(encoded) > readBufferBytes/32 {
 			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
 		}
-		if wasted > 0 {
-			e.server.time.holdBack(e.ctx, quota.PayerOf(caller.Name, caller.Tenant), wasted, e.server.now())
-		}
-		if refusal != nil {
-			e.end(refusal)
-		}
+		e.submit(batches)
 	}
-}
-
-// chargeUnfinished charges a tenant for a batch that was cut short, as for padding. One whose connections are closed
-// for the memory that they hold could otherwise open others at once, and fill those for nothing.
-func (e *exchange) chargeUnfinished(bytes int) {
-	if caller, refusal := e.server.caller(e.ctx); refusal == nil && caller.Tenant != "" {
-		e.server.time.wasted.Charge(quota.PayerOf(caller.Name, caller.Tenant), time.Duration(bytes)*paddingByteTime, e.server.now())
-	}
-}
-
-// paddingTime is the price of receiving the bytes of a batch that are in none of its requests.
-func paddingTime(frame []byte, requests [][]byte) time.Duration {
-	const framingBytes = 5 // of a request's tag and length, at most
-	padding := len(frame)
-	for _, request := range requests {
-		padding -= framingBytes + len(request)
-	}
-	return time.Duration(max(padding, 0)) * paddingByteTime
 }
 
 // awaitRoom holds back a client that has too much under way, and reports whether the stream goes on.
@@ -189,10 +161,7 @@ func (e *exchange) awaitRoom() bool {
 	}
 }
 
-// pings take turns like a credential, so that a node with a long queue of reads does not seem dead.
-var pings = quota.PayerOf("", "pings")
-
-// ping is answered by a worker, so that a node whose workers are stuck on its disk falls silent.
+// ping is answered in a turn for reading, so that a node whose reads are stuck on its disk falls silent.
 func (e *exchange) ping() {
 	e.mu.Lock()
 	already := e.pinged
@@ -201,104 +170,103 @@ func (e *exchange) ping() {
 	if already {
 		return
 	}
-	e.server.ordinary.add(pings, task{then: func() {
+	go func() {
+		_, payer := e.from.payer()
+		turn := e.server.gate.NewTurn()
+		turn.Begin(gate.Reading, payer)
+		defer turn.End()
 		e.mu.Lock()
 		e.pinged, e.ponged = false, true
 		e.mu.Unlock()
 		signal(e.flush)
 		signal(e.wake)
-	}}, false)
+	}()
 }
 
-// pingTime counts a ping and returns its price. An application's usual pings are free: its clients all ping when
-// the node is slow, and to hold back their streams then would make the node seem dead.
-func (e *exchange) pingTime(caller *pb.Credential) time.Duration {
-	switch e.recentPings.add(e.server.now()); {
-	case e.recentPings.count > usualPings:
-		return surplusPingTime
-	case caller.Tenant != "":
-		return usualPingTime
-	}
-	return 0
-}
-
-// admit starts a batch's requests, and returns the time that went on those which it refused.
-func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (wasted time.Duration) {
+// admit returns the requests of a message that may start now, in a batch for each caller.
+func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (batches []*batch) {
 	e.mu.Lock()
 	e.open += len(encoded)
-	e.working++
+	e.working++ // so that the refusals leave together
 	e.mu.Unlock()
 	groups := []callerGroup{{holder, encoded}}
-	shared, isShared := e.ctx.Value(tokenKey{}).(*sharedStream)
-	if isShared {
-		var refused int
-		groups, refused = e.byCaller(shared, encoded)
-		wasted = time.Duration(refused) * batchedRefusalTime
+	if shared := e.shared(); shared != nil {
+		groups = e.byCaller(shared, encoded)
 	}
-	batches := make([]*batch, 0, 1)
 	for _, group := range groups {
-		passes, refusing := e.admitGroup(group)
-		if wasted += refusing; len(passes) > 0 {
-			b := e.server.newBatch(e.ctx.Done(), group.caller, passes, 1, e.mailbox.deliver)
-			b.spell, b.served, b.recheck = e.spell, e.mailbox.served, isShared
-			batches = append(batches, b)
+		e.payFor(group.caller)
+		passes := make([]pass, 0, len(group.encoded))
+		for _, bytes := range group.encoded {
+			switch p, refusal := e.server.admitEncoded(group.caller, bytes); {
+			case refusal == nil:
+				passes = append(passes, p)
+			case refusal != errNoMemory || !e.park(group.caller, p, bytes):
+				p.tally.count(refusal.Code)
+				e.refuse(p.id, refusal)
+			}
 		}
-	}
-	if len(batches) == 0 {
-		e.worked()
-		if wasted > 0 {
-			wasted += loneRefusalTime // for the packets, which carried nothing else
+		if len(passes) > 0 {
+			batches = append(batches, e.newBatch(group.caller, passes))
 		}
-		return wasted
 	}
 	e.mu.Lock()
-	e.working += len(batches) - 1
+	defer e.mu.Unlock()
+	if e.working--; len(batches) == 0 {
+		e.hurry()
+	}
+	return batches
+}
+
+func (e *exchange) shared() *sharedStream {
+	shared, _ := e.ctx.Value(tokenKey{}).(*sharedStream)
+	return shared
+}
+
+// payFor has one of a gateway's callers pay for the rest of the stream's turn.
+func (e *exchange) payFor(caller *pb.Credential) {
+	if e.shared() != nil {
+		e.turn.ChargeTo(quota.PayerOf(caller.Name, caller.Tenant))
+	}
+}
+
+func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
+	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
+	b.connection, b.spell, b.served, b.recheck = e.from.number, e.spell, e.mailbox.served, e.shared() != nil
+	e.mu.Lock()
+	e.working++
 	e.mu.Unlock()
-	e.submit(batches)
-	return wasted
+	return b
 }
 
-// admitGroup admits one caller's requests, and returns the time that went on those which it refused.
-//
-// To hold back an application's stream would stop all its tenants for one's flood. So an application answers
-// only for requests that are forbidden or beyond the interface's limits, which it could have seen for itself.
-func (e *exchange) admitGroup(group callerGroup) (passes []pass, wasted time.Duration) {
-	caller, now := group.caller, e.server.now()
-	passes = make([]pass, 0, len(group.encoded))
-	for _, bytes := range group.encoded {
-		var p pass
-		request, refusal := e.server.decode(e.ctx, caller, bytes)
-		if refusal == nil {
-			p, refusal = e.server.admit(caller, request, len(bytes), now)
+// park has a large request wait for memory, and reports whether it may. The stream goes on meanwhile, since it has other
+// tenants' requests too. A payer that has no room even for a small request is flooding, and is refused at once.
+func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) bool {
+	if len(encoded) <= lightBytes {
+		return false
+	}
+	unpark, parked := e.from.park(len(encoded))
+	if !parked {
+		return false
+	}
+	s, kept := e.server, slices.Clone(encoded)
+	go func() {
+		p, refusal := s.admitLater(e.ctx.Done(), refused, func() (pass, *pb.Error) {
+			if refusal := s.keyring.Recheck(caller); refusal != nil {
+				return refused, refusal
+			}
+			return s.admitEncoded(caller, kept)
+		})
+		if unpark(); refusal != nil {
+			p.tally.count(refusal.Code)
+			e.refuse(p.id, refusal)
+			return
 		}
-		if refusal == nil {
-			passes = append(passes, p)
-			continue
-		}
-		e.refuse(request.Id, refusal)
-		if caller.Tenant != "" || refusal.Code == pb.Code_CODE_FORBIDDEN || request.Body == nil {
-			wasted += refusalTime(batchedRefusalTime, request, len(bytes))
-		}
-	}
-	return passes, wasted
-}
-
-// submit starts the batches of one message. One with writes is not attended, since a large commit takes milliseconds to
-// hand to the backend, and the answers to earlier writes should not wait for that.
-func (e *exchange) submit(batches []*batch) {
-	_, plain := e.wire.(*frameWire)
-	arrived := batches[0].arrived
-	onlyReads := !slices.ContainsFunc(batches, (*batch).hasWrites)
-	if onlyReads {
-		e.server.crowd.noteBatch(&e.readBatches, arrived)
-	}
-	if plain && onlyReads && arrived >= e.slowUntil {
-		e.attend(batches)
-		return
-	}
-	for _, b := range batches {
-		b.submit(false)
-	}
+		turn := s.gate.NewTurn()
+		turn.Begin(gate.Serving, p.held.Payer)
+		defer turn.End()
+		e.newBatch(caller, []pass{p}).submit(turn)
+	}()
+	return true
 }
 
 func signal(c chan struct{}) {

@@ -69,29 +69,52 @@ func (e *exchange) hurry() {
 	}
 }
 
-// A batch that keeps its stream from receiving for slowBatch has the workers take over for slowFactor times as long.
+// A batch that keeps its stream from receiving for slowBatch has other goroutines read for slowFactor times as long.
 const (
 	slowBatch  = 4 * turnTime
 	slowFactor = 8
 )
 
-// attend has the goroutine that received a batch make its reads and send their answers, so that no other thread is
-// woken. It does so only if no reads wait for a worker, and for one turn at most.
+// submit starts the batches of one message, and ends the stream's turn.
+//
+// The goroutine that received them makes their reads if no others wait, for one turn at most. Over plain frames it also
+// sends the answers, so that no other thread is woken. It does not if there are writes, since a large commit takes
+// milliseconds to hand to the backend, and the answers to earlier writes should not wait for that.
 //
 // A read is never cut short, and the stream's next requests wait behind it. From a slow disk, one read at a time
-// could not keep up with them. So after a slow batch the reads go to the workers, where they overlap.
-func (e *exchange) attend(batches []*batch) {
-	e.mu.Lock()
-	e.attended = true
-	e.mu.Unlock()
-	arrived := batches[0].arrived
-	for i, b := range batches {
-		b.submit(i == 0 || e.server.now().Sub(arrived) < turnTime)
+// could not keep up with them. So after a slow batch the reads go to other goroutines, where they overlap.
+func (e *exchange) submit(batches []*batch) {
+	defer e.turn.End()
+	if len(batches) == 0 {
+		return
 	}
-	if now := e.server.now(); now.Sub(arrived) > slowBatch {
-		e.slowUntil = now.Add(slowFactor * now.Sub(arrived))
+	arrived, onlyReads := batches[0].arrived, !slices.ContainsFunc(batches, (*batch).hasWrites)
+	if onlyReads {
+		e.server.crowd.noteBatch(&e.readBatches, arrived)
 	}
+	if _, plain := e.wire.(*frameWire); plain && onlyReads {
+		e.mu.Lock()
+		e.attended = true
+		e.mu.Unlock()
+		defer e.sendAttended()
+	}
+	began := e.server.now()
+	now := began
+	for _, b := range batches {
+		if e.payFor(b.caller); began >= e.slowUntil && now.Sub(began) < turnTime {
+			b.submit(e.turn)
+		} else {
+			b.submit(nil)
+		}
+		now = e.server.now()
+	}
+	if now.Sub(began) > slowBatch {
+		e.slowUntil = now.Add(slowFactor * now.Sub(began))
+	}
+}
 
+func (e *exchange) sendAttended() {
+	e.turn.End() // The client may not be reading.
 	e.mu.Lock()
 	e.attended = false
 	light := len(e.small) == 1 && len(e.bulky) == 0 && len(e.small[0].encoded) < messageBytes/4 && e.sending.TryLock()

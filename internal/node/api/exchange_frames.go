@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
@@ -22,17 +21,18 @@ import (
 // requests are still arriving is reset, and drops the answers that it has not yet sent.
 const lingerTime = time.Second
 
+// smallFrameBytes is the largest frame that a stranger may send, and that may take any time to arrive.
+const smallFrameBytes = 64 << 10
+
 // frameWire is a connection that carries one exchange in the frame protocol of package frames.
 type frameWire struct {
 	*securedConnection
-	intake *intake
-	payer  quota.Payer
-	shared *sharedStream   // nil unless it is a gateway's
-	wanted context.Context // ends with the exchange or the connection
+	shared *sharedStream // nil unless it is a gateway's
 
-	reading sync.Mutex
-	reader  *bufio.Reader
-	unread  int // bytes of the frame that is arriving or being admitted, for which the connection is charged
+	reading   sync.Mutex
+	reader    *bufio.Reader
+	announced int // the length of the frame that is arriving
+	unread    int // bytes of the frame that is arriving or being admitted, for which the connection is charged
 
 	writing sync.Mutex
 }
@@ -41,17 +41,15 @@ type frameWire struct {
 func (s *Server) serveFrames(c *securedConnection) {
 	defer c.raw.Close()
 	defer context.AfterFunc(s.stopped, func() { _ = c.raw.Close() })()
-	wanted, abandon := context.WithCancel(s.stopped)
-	c.raw.whenClosed(abandon)
-	f := &frameWire{securedConnection: c, intake: s.intake, wanted: wanted, reader: bufio.NewReaderSize(c, keptFrameBytes)}
+	f := &frameWire{securedConnection: c, reader: bufio.NewReaderSize(c, readBufferBytes)}
 	token, err := f.hello(s)
+	c.raw.pause()
 	if err == nil {
 		err = c.SetDeadline(time.Time{})
 	}
 	if err == nil {
-		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw)
+		err = s.exchange(context.WithValue(s.stopped, tokenKey{}, token), f, c.raw, c.raw.turn)
 	}
-	abandon()
 	if _, broken := errors.AsType[net.Error](err); !broken {
 		f.sayFarewell(err)
 	}
@@ -69,34 +67,33 @@ func (f *frameWire) hello(s *Server) (token any, _ error) {
 	f.consumed(len(header))
 	if scheme, shown, _ := strings.Cut(string(header), " "); scheme == frames.Gateway {
 		f.shared = newSharedStream(f.raw)
-		f.payer = quota.PayerOf(f.shared.name(), "")
 		if shown != "" {
-			_, _ = f.shared.identify(f.wanted, s, shown) // If it has been revoked, the stream starts as a stranger's.
+			_, _ = f.shared.identify(s.stopped, s, shown) // If it has been revoked, the stream starts as a stranger's.
 		}
 		return f.shared, nil
 	}
-	token, caller, refusal := s.authenticate(f.wanted, f.raw, string(header))
+	token, _, refusal := s.authenticate(s.stopped, f.raw, string(header))
 	if refusal != nil {
 		return token, refusal
 	}
-	f.payer = quota.PayerOf(caller.Name, caller.Tenant)
 	return token, nil
 }
 
-// receive makes no room for a large frame until the intake has let it in.
 func (f *frameWire) receive(batch *codec.Frame) error {
 	f.reading.Lock()
 	defer f.reading.Unlock()
 	header, err := f.reader.Peek(frames.HeaderBytes)
-	if err == nil && frames.Length(header) > smallFrameBytes && f.shared != nil && !f.shared.proven() {
-		return errStranger
+	if err != nil {
+		return f.read(batch, limits.BatchBytes) // which meets the same error
 	}
-	if err != nil || frames.Length(header) <= smallFrameBytes || frames.Length(header) > limits.BatchBytes {
-		return f.read(batch, limits.BatchBytes) // which meets the same error, if there was one
+	if f.announced = frames.Length(header); f.announced > smallFrameBytes {
+		if f.shared != nil && !f.shared.proven() {
+			return errStranger
+		}
+		// A client that died in the middle of a frame would otherwise keep its memory for good.
+		defer time.AfterFunc(limits.TransferTime, func() { _ = f.raw.Close() }).Stop()
 	}
-	// A client that died in the middle of a frame would otherwise keep its payer's room from the others.
-	defer time.AfterFunc(limits.TransferTime, func() { _ = f.raw.Close() }).Stop()
-	return f.intake.reserve(f.wanted, f.payer, frames.Length(header), func() error { return f.read(batch, limits.BatchBytes) })
+	return f.read(batch, limits.BatchBytes)
 }
 
 func (f *frameWire) read(frame *codec.Frame, most int) error {
@@ -109,14 +106,14 @@ func (f *frameWire) read(frame *codec.Frame, most int) error {
 
 // Read charges the connection twice for each byte, since a frame's room doubles as it fills.
 func (f *frameWire) Read(p []byte) (int, error) {
-	n, err := f.reader.Read(p)
+	n, err := f.raw.receive(f.reader, p, 2*f.announced-f.unread)
 	f.unread += 2 * n
-	f.raw.hold(2 * n)
+	f.raw.arrived(2 * n)
 	return n, err
 }
 
 func (f *frameWire) consumed(int) {
-	f.raw.hold(-f.unread)
+	f.raw.arrived(-f.unread)
 	f.unread = 0
 }
 

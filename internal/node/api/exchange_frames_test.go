@@ -2,7 +2,9 @@ package api
 
 import (
 	"encoding/binary"
+	"io"
 	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -86,28 +89,27 @@ func TestAFrameIsChargedAsItArrivesAndNoLonger(t *testing.T) {
 	request.GetGet().Key = string(make([]byte, 2<<20))
 	frame := frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{request}}), false)
 	must(c.Write(frame[:1<<20]))
-	for s.connections.held.Load() < 2<<20 {
+	for s.connections.known.held.Load() < 2<<20 {
 		time.Sleep(time.Millisecond)
 	}
 	must(c.Write(frame[1<<20:]))
 	c.receive()
-	for s.connections.held.Load() != grpcConnectionBytes {
+	for s.connections.known.held.Load() != connectionBytes {
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// Each four bytes of zeros are a ping. The flood is priced at minutes, so a slow machine cannot fail this test.
+// Each four bytes of zeros are a ping. The neighbour's read is made while all the flood's connections have more to read.
 func TestAFloodOfPingsHoldsBackOnlyItsSender(t *testing.T) {
 	for flooder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
-		backend := answering(func(*pb.Request) *pb.Response { return record([]byte("1")) })
-		s, _ := start(t, backend)
-		flood, c := dialFrames(t, s, flooder), dialFrames(t, s, neighbour)
-		must(flood.Write(make([]byte, 10_000*frames.HeaderBytes)))
-		flood.send(get(1, "acme"))
-		time.Sleep(500 * time.Millisecond)
-		if backend.submitted.Load() > 0 {
-			t.Errorf("the node read 10,000 pings of the token %q at once", flooder)
+		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+		for range 4 * runtime.GOMAXPROCS(0) {
+			flood := dialFrames(t, s, flooder)
+			go io.Copy(io.Discard, flood)
+			go io.Copy(flood, zeros{})
 		}
+		await(func() bool { return s.gate.Waiting(gate.Serving) > 0 })
+		c := dialFrames(t, s, neighbour)
 		c.send(get(1, "acme"))
 		if batch, refusal := c.receive(); len(batch.GetResponses()) != 1 || batch.Responses[0].GetGet() == nil {
 			t.Errorf("the neighbour got %v and %v", batch, refusal)
@@ -115,14 +117,21 @@ func TestAFloodOfPingsHoldsBackOnlyItsSender(t *testing.T) {
 	}
 }
 
+type zeros struct{}
+
+func (zeros) Read(p []byte) (int, error) {
+	clear(p)
+	return len(p), nil
+}
+
 func TestATenantPaysForAFrameThatItCutsShort(t *testing.T) {
 	s, _ := start(t, &script{})
-	c, began := dialFrames(t, s, tenantToken), s.now()
+	c := dialFrames(t, s, tenantToken)
 	must(c.Write(frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]))
 	must(0, c.Conn.(*net.TCPConn).CloseWrite())
 	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
-	if s.time.wasted.Overdraft(quota.PayerOf("shop", "acme"), began) == 0 {
-		t.Error("3 MiB were received for nothing, and the tenant's next stream would not be held back")
+	if !s.connections.usage.Less(quota.PayerOf("another", ""), quota.PayerOf("shop", "")) {
+		t.Error("3 MiB were received for nothing, and the tenant's next stream would go as early as anybody's")
 	}
 }
 
@@ -179,10 +188,10 @@ func TestAPayersUnfinishedFramesWaitTheirTurn(t *testing.T) {
 	for hoarder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
 		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 		frame := frames.Wrap(make([]byte, limits.BatchBytes), false)
-		for range 2 * s.connections.limit / limits.BatchBytes {
+		for range 2 * s.connections.known.limit / limits.BatchBytes {
 			go dialFrames(t, s, hoarder).Write(frame[:len(frame)-9])
 		}
-		for s.connections.held.Load() < limits.BatchBytes {
+		for s.connections.known.held.Load() < limits.BatchBytes {
 			time.Sleep(time.Millisecond)
 		}
 		c, request := dialFrames(t, s, neighbour), get(1, "acme")

@@ -87,7 +87,7 @@ func (p *parcel) buffer() mem.Buffer {
 // Put is part of mem.BufferPool.
 func (p *parcel) Put(*[]byte) {
 	p.to.hold(-p.unpaid)
-	if cap(p.encoded) <= socketBufferBytes {
+	if cap(p.encoded) <= writeBufferBytes {
 		*p = parcel{encoded: p.encoded[:0], held: p.held[:0]}
 		spareParcels.Put(p)
 	}

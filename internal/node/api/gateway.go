@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/node/api/validate"
@@ -22,11 +24,13 @@ type Upstream interface {
 //
 // A gateway has no secret, so anybody can claim to be one, and the claim must gain them nothing. Each request is judged
 // and charged as if its caller had sent it alone. What the stream itself costs is charged to the strangers until it
-// has shown a valid token, and from then on to its address. If it were charged to that token instead, then one
-// caller's flood or revocation would stop all the other callers of the gateway.
+// has shown a valid token, and from then on to the first two credentials that it has shown, as a pair. If it were charged
+// to one, then that caller could flood on streams of its own, and have the gateway's closed for it. If it were charged
+// to its address, then one token would have as many shares as its holder has addresses.
 type sharedStream struct {
 	from   *connection
 	holder atomic.Pointer[pb.Credential] // has no role, so it is allowed nothing
+	shown  []string                      // the names of those credentials; it belongs to the goroutine that receives
 }
 
 var (
@@ -40,15 +44,16 @@ func newSharedStream(from *connection) *sharedStream {
 	return shared
 }
 
-func (shared *sharedStream) name() string { return "gateway@" + shared.from.address.String() }
-
 func (shared *sharedStream) proven() bool { return shared.holder.Load() != stranger }
 
 func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
 	_, caller, refusal := s.identify(ctx, token)
-	if refusal == nil && !shared.proven() {
-		shared.holder.Store(&pb.Credential{Name: shared.name()})
-		shared.from.usedBy(shared.name())
+	if refusal == nil && len(shared.shown) < 2 && !slices.Contains(shared.shown, caller.Name) {
+		shared.shown = append(shared.shown, caller.Name)
+		slices.Sort(shared.shown)
+		holder := &pb.Credential{Name: "gateway@" + strings.Join(shared.shown, "@")}
+		shared.holder.Store(holder)
+		shared.from.usedBy(holder.Name)
 	}
 	return caller, refusal
 }
@@ -59,8 +64,8 @@ type callerGroup struct {
 	encoded [][]byte
 }
 
-// byCaller parts a shared stream's batch. It refuses the requests whose tokens are bad, and says how many those were.
-func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []callerGroup, refused int) {
+// byCaller parts a shared stream's batch. It refuses the requests whose tokens are bad.
+func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []callerGroup) {
 	places := map[string]int{}
 	var latest []byte
 	place := -1
@@ -72,7 +77,7 @@ func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []ca
 				caller, refusal := shared.identify(e.ctx, e.server, string(bearer))
 				if refusal != nil {
 					e.refuse(id, refusal)
-					place, refused = -1, refused+1
+					place = -1
 					continue
 				}
 				place, groups = len(groups), append(groups, callerGroup{caller: caller})
@@ -82,7 +87,7 @@ func (e *exchange) byCaller(shared *sharedStream, encoded [][]byte) (groups []ca
 		}
 		groups[place].encoded = append(groups[place].encoded, request)
 	}
-	return groups, refused
+	return groups
 }
 
 func whoAmI(id uint64, caller *pb.Credential) *pb.Response {

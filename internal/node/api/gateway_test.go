@@ -2,6 +2,7 @@ package api
 
 import (
 	"maps"
+	"net"
 	"strings"
 	"testing"
 
@@ -85,4 +86,20 @@ func TestAStrangerWhoClaimsToBeAGatewayMaySendNoLargeBatch(t *testing.T) {
 	c.answers(t, 1)
 	c.send(large)
 	c.answers(t, 1)
+}
+
+func TestOneTokenHasOneShareHoweverManyGatewaysItClaimsToBe(t *testing.T) {
+	s, _ := start(t, &script{})
+	open := func(address string, tokens ...string) *owner {
+		near, _ := net.Pipe()
+		shared := newSharedStream(s.connections.open(remote{near, address}))
+		for _, token := range tokens {
+			_, _ = shared.identify(t.Context(), s, token)
+		}
+		return shared.from.owner
+	}
+	impostor := open("192.0.2.1", tenantToken)
+	if open("192.0.2.2", tenantToken, tenantToken) != impostor || open("192.0.2.1", tenantToken, adminToken) == impostor {
+		t.Error("a second address gave a second share, or a real gateway shares the fate of its first caller")
+	}
 }

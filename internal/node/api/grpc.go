@@ -29,8 +29,10 @@ const (
 	// Fixed windows also turn off gRPC's pings for measuring the link, which are packets too.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	socketBufferBytes     = 64 << 10
-	streamsPerConnection  = 256
+	// gRPC takes a buffer for writing from a pool, and only while it writes. One for reading is part of connectionBytes.
+	readBufferBytes      = 8 << 10
+	writeBufferBytes     = 64 << 10
+	streamsPerConnection = 256
 )
 
 func (s *Server) newGRPC() *grpc.Server {
@@ -40,7 +42,7 @@ func (s *Server) newGRPC() *grpc.Server {
 		grpc.MaxRecvMsgSize(limits.BatchBytes), grpc.MaxHeaderListSize(limits.HeaderBytes),
 		grpc.MaxConcurrentStreams(streamsPerConnection), grpc.ConnectionTimeout(limits.HeaderTime),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(socketBufferBytes), grpc.WriteBufferSize(socketBufferBytes),
+		grpc.ReadBufferSize(readBufferBytes), grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: limits.IdleTime, Time: limits.IdleTime, Timeout: limits.TransferTime}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: limits.HeaderTime / 2, PermitWithoutStream: true}),
 	}
@@ -118,7 +120,7 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 
 func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 	from := connectionOf(stream.Context())
-	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw)
+	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw, s.gate.NewTurn())
 	if refusal, ours := errors.AsType[*pb.Error](err); ours {
 		return statusOf(refusal)
 	}
@@ -142,20 +144,19 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		if err := receive(&body); err != nil {
 			return nil, err
 		}
-		size := len(body)
+		size, turn := len(body), s.gate.NewTurn()
+		turn.Begin(from.raw.payer())
+		defer turn.End()
+		from.consumed(size)
 		caller, refusal := s.caller(ctx)
 		if refusal != nil {
-			from.consumed(size)
 			return nil, statusOf(refusal)
 		}
-		request, refusal := s.decode(ctx, caller, protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body))
+		encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
 		body = nil // gRPC may keep the pointer for as long as the call waits
-		from.consumed(size)
-		if refusal != nil {
-			s.time.holdBack(ctx, payerOf(caller, request), refusalTime(loneRefusalTime, request, size), s.now())
-			return nil, statusOf(refusal)
-		}
-		s.call(ctx, caller, request, size, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
+		admit := func() (pass, *pb.Error) { return s.admitEncoded(caller, encoded) }
+		l := lone{caller: caller, from: from.raw, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil }}
+		s.call(ctx, l, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
 		return answer, err
 	}
 }

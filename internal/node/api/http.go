@@ -1,63 +1,85 @@
 package api
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
+	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/rest"
-	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func (s *Server) newHTTP() *http.Server {
-	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
-	server := &http.Server{
-		Handler:           rest.Handler(overHTTP{s}, metrics, console.Handler(s.config.RemoteURLs)),
+	return gated(&http.Server{
+		Handler:           rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs)),
 		MaxHeaderBytes:    limits.HeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTime,
 		ReadTimeout:       limits.TransferTime,
 		WriteTimeout:      limits.TransferTime,
 		IdleTimeout:       limits.IdleTime,
 		ErrorLog:          slog.NewLogLogger(s.config.Log.Handler(), slog.LevelWarn),
+	})
+}
+
+// ServeStrangers runs a server of public pages, such as the witness's, behind a gate of its own. security may be nil.
+func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Config) error {
+	const memoryBytes = 64 << 20
+	usage := &quota.Usage{}
+	return gated(server).Serve(httpListener{newConnections(gate.New(usage, 1, 1), usage, clock.Now, memoryBytes).listen(listener), security})
+}
+
+// metricsHandler makes the whole page before it sends any. A scraper that does not read then holds only the page, and its
+// connection is charged for that. A scrape needs no token, but one that has a token is no longer a stranger's.
+func (s *Server) metricsHandler() http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		from := httpConnectionOf(r.Context()).raw
+		if authorization := r.Header.Get("Authorization"); authorization != "" {
+			_, _, _ = s.authenticate(r.Context(), from, authorization)
+		}
+		families, err := s.config.Registry.Gather()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		var page bytes.Buffer
+		for _, family := range families {
+			_, _ = expfmt.MetricFamilyToText(&page, family) // Gather has checked it, and a buffer cannot fail.
+		}
+		from.hold(page.Cap())
+		defer from.hold(-page.Cap())
+		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+		w.Header().Set("Content-Length", strconv.Itoa(page.Len()))
+		_, _ = w.Write(page.Bytes())
 	}
-	countHeaders(server)
-	return server
 }
 
 // overHTTP is the server as a [rest.Node].
 type overHTTP struct{ *Server }
 
 func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
-	_, caller, refusal := s.authenticate(r.Context(), httpConnectionOf(r.Context()).connection, r.Header.Get("Authorization"))
+	_, caller, refusal := s.authenticate(r.Context(), httpConnectionOf(r.Context()).raw, r.Header.Get("Authorization"))
 	return caller, refusal
 }
 
-func (s overHTTP) Reserve(caller *pb.Credential, tenant string, bytes int) (release func(), _ *pb.Error) {
-	memory, held := s.memory, quota.Holding{Payer: quota.PayerOf(caller.Name, cmp.Or(caller.Tenant, tenant)), Bytes: bytes}
-	if caller.Role == auth.Admin && tenant == "" {
-		memory = s.operatorMemory
-	}
-	if !memory.Reserve(held) {
-		return nil, errNoMemory
-	}
-	return func() { memory.Release(held) }, nil
-}
-
 func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
-	s.call(ctx, caller, request, request.SizeVT(), deliver)
+	c, size := httpConnectionOf(ctx), request.SizeVT()
+	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
+	s.call(ctx, lone{caller: caller, from: c.raw, turn: c.raw.turn, bytes: size, admit: admit, consumed: c.consumed}, deliver)
 }
 
-func (s overHTTP) Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error) {
+func (s overHTTP) Refused(request *pb.Request, refusal *pb.Error) {
 	s.meter.tallyOf(request).count(refusal.Code)
-	read := min(max(r.ContentLength, 0), limits.RequestBytes)
-	s.time.holdBack(r.Context(), payerOf(caller, request), refusalTime(loneRefusalTime, request, int(read)), s.now())
 }
 
 func (s overHTTP) Ready() bool {

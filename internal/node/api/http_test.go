@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -23,7 +24,9 @@ func serveHTTP(s *Server, r *http.Request) *httptest.ResponseRecorder {
 func serveHTTPFor(token string, s *Server, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+token)
-	from := &httpConnection{connection: &connection{table: s.connections, closed: true}}
+	near, _ := net.Pipe()
+	from := &httpConnection{raw: s.connections.open(near)}
+	defer from.raw.Close()
 	s.http.Handler.ServeHTTP(w, r.WithContext(s.http.ConnContext(r.Context(), from)))
 	return w
 }

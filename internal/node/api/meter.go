@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -99,11 +100,18 @@ func (s *Server) registerQuotas(registry *prometheus.Registry) {
 		}
 	}
 	gauges("homeport_callers_memory_bytes", "Memory that callers are charged for.", "pool", map[string]func() int{
-		"requests": s.memory.Held, "operators": s.operatorMemory.Held, "connections": func() int { return int(s.connections.held.Load()) },
+		"requests": s.memory.Held, "operators": s.operatorMemory.Held,
+		"connections": func() int { return int(s.connections.known.held.Load()) },
+		"strangers":   func() int { return int(s.connections.strangers.held.Load()) },
 	})
-	gauges("homeport_reads_waiting", "Gets and lists that wait for a worker.", "lane", map[string]func() int{
-		"ordinary": s.ordinary.length, "heavy": s.heavy.length,
-	})
+	for name, kind := range map[string]gate.Kind{"serving": gate.Serving, "reading": gate.Reading, "stranger": gate.Stranger} {
+		gauges("homeport_turns_running", "Work for callers that has a slot at the gate.", "kind", map[string]func() int{
+			name: func() int { return s.gate.Holding(kind) },
+		})
+		gauges("homeport_turns_waiting", "Work for callers that waits for a slot at the gate.", "kind", map[string]func() int{
+			name: func() int { return s.gate.Waiting(kind) },
+		})
+	}
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "homeport_connections_evicted_total", Help: "Callers' connections that were closed for the memory that they held."},
 		func() float64 { return float64(s.connections.evicted.Load()) }))

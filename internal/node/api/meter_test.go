@@ -38,7 +38,7 @@ func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
 		s, _ := start(t, &script{})
 		s.config.Region = pb.East
 		admin := &pb.Credential{Role: auth.Admin}
-		p, refusal := s.admit(admin, c.request, 0, s.now())
+		p, refusal := s.admit(admin, c.request, 0)
 		if refusal != nil {
 			t.Fatal(name, refusal)
 		}

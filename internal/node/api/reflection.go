@@ -9,11 +9,12 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/validate"
 )
 
 // tolerate lets in a call that needs no token: reflection, like the OpenAPI document, is public.
-// Nobody can be charged for such calls, so they are few and short.
+// Such calls are few and short.
 func (s *Server) tolerate(ctx context.Context) (context.Context, error) {
 	if s.tokenless.Add(1) > limits.TokenlessCalls {
 		s.tokenless.Add(-1)
@@ -35,13 +36,22 @@ var _ reflection.GRPCServer = guardedRegistrar{}
 func (r guardedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	guarded, stream := *service, service.Streams[0]
 	handle := stream.Handler
-	stream.Handler = func(server any, stream grpc.ServerStream) error { return handle(server, guardedStream{stream}) }
+	stream.Handler = func(server any, stream grpc.ServerStream) error {
+		from := connectionOf(stream.Context())
+		turn := from.raw.table.gate.NewTurn()
+		defer turn.End()
+		return handle(server, guardedStream{stream, from, turn})
+	}
 	guarded.Streams = []grpc.StreamDesc{stream}
 	r.Server.RegisterService(&guarded, implementation)
 }
 
-// guardedStream keeps a stranger's questions small, since each answer repeats its question.
-type guardedStream struct{ grpc.ServerStream }
+// guardedStream keeps a stranger's questions small, since each answer repeats its question. Each is answered in a turn.
+type guardedStream struct {
+	grpc.ServerStream
+	from *grpcConnection
+	turn *gate.Turn
+}
 
 func (s guardedStream) RecvMsg(question any) error {
 	var frame codec.Frame
@@ -51,12 +61,14 @@ func (s guardedStream) RecvMsg(question any) error {
 	if len(frame) > limits.OpaqueBytes {
 		return statusOf(validate.TooLarge("a question for reflection may take %d bytes", limits.OpaqueBytes))
 	}
-	connectionOf(s.Context()).consumed(len(frame))
+	s.turn.Begin(s.from.raw.payer())
+	s.from.consumed(len(frame))
 	return proto.Unmarshal(frame, question.(proto.Message))
 }
 
 // SendMsg counts an answer until its connection closes, since nothing says when the stranger has taken it.
 func (s guardedStream) SendMsg(answer any) error {
-	connectionOf(s.Context()).raw.hold(proto.Size(answer.(proto.Message)))
+	s.from.raw.hold(proto.Size(answer.(proto.Message)))
+	s.turn.End()
 	return s.ServerStream.SendMsg(answer)
 }

@@ -2,11 +2,14 @@
 //
 // Whichever way a request comes, it becomes a pb.Request: package rest translates HTTP, grpc.go has the
 // unary methods, and exchange.go the stream of batches, which the Go client sends as plain frames (exchange_frames.go).
-// From there all take one path, in admit.go: they are authorized, charged for, validated, and given to the backend (batch.go).
-// Reads wait for a worker on the way (lane.go). What gRPC and net/http hold is counted in connection.go.
+// From there all take one path, in admit.go: they are authorized, given memory, validated, and handed to the backend (batch.go).
+//
+// All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
+// socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go).
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
+//   - No byte from a caller is looked at, and no record is read for one, outside a turn.
 //   - Every request, however it came, passes through Server.admit before the backend sees it: it is
 //     authorized, valid and within the node's means. One that is refused there was never applied.
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
@@ -16,6 +19,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,7 +36,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tidewell.dev/homeport/internal/core/quota"
-	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -58,6 +62,8 @@ type Config struct {
 	Backend Backend
 	// Upstream is set in a gateway, and is then given every request in place of the backend.
 	Upstream Upstream
+	// Usage is the account that callers are charged to, if the backend shares one.
+	Usage *quota.Usage
 	// Node is this node's name.
 	Node string
 	// Region is this node's region.
@@ -66,7 +72,8 @@ type Config struct {
 	RemoteURLs func() []string
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
-	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much again.
+	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much
+	// again, and those of strangers a quarter of it.
 	MemoryBytes int
 	// TLS secures both protocols. Nil means plain text.
 	TLS *tls.Config
@@ -88,10 +95,10 @@ type Server struct {
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
 	connections            *connections
-	intake                 *intake
-	time                   accounts
-	ordinary, heavy        *lane
-	workers                sync.WaitGroup
+	memoryLines            *memoryLines
+	gate                   *gate.Gate
+	// store is held, shared, while the backend is read. It is locked for good once the server has stopped.
+	store sync.RWMutex
 
 	http *http.Server
 	grpc *grpc.Server
@@ -105,8 +112,8 @@ type Server struct {
 const (
 	// operatorBytes has room for a move of the most tenants, twice over.
 	operatorBytes = 32 << 20
-	// workerBytes is what a worker holds while it makes the largest page, and the garbage that it leaves.
-	workerBytes = 16 << 20
+	// readBytes is what a turn holds while it makes the largest page, and the garbage that it leaves.
+	readBytes = 16 << 20
 )
 
 // New returns a server that listens nowhere yet.
@@ -114,31 +121,24 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, keyring: auth.NewKeyring(config.Backend, config.AdminToken), meter: newMeter(config.Registry), started: time.Now(),
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
-		connections: newConnections(config.MemoryBytes),
-		// A frame is charged twice over, so one payer's take half of the connections' memory.
-		intake: newIntake(max(limits.BatchBytes, config.MemoryBytes/4)),
+		memoryLines: newMemoryLines(),
 	}
+	// Four reads to a processor keep a disk busy.
+	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
+	s.gate = gate.New(usage, processors, max(2, min(4*processors, config.MemoryBytes/readBytes)))
+	s.connections = newConnections(s.gate, usage, s.now, config.MemoryBytes)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
-	s.crowd.processors = runtime.GOMAXPROCS(0)
+	s.crowd.processors = processors
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
-	// Enough workers to keep the disk busy with reads, and few enough that in an overload the queue
-	// forms in front of them, and not in Go's scheduler in front of the core's loop.
-	workers := max(2, min(4*runtime.GOMAXPROCS(0), config.MemoryBytes/workerBytes))
-	s.heavy = s.newLane(max(1, min(runtime.GOMAXPROCS(0)/2, workers/4)), nil)
-	s.ordinary = s.newLane(workers, s.heavy)
 	s.registerQuotas(config.Registry)
 	return s
 }
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {
-	listener = httpListener{s.connections.listen(listener, httpConnectionBytes)}
-	if s.config.TLS != nil {
-		listener = tls.NewListener(listener, s.config.TLS)
-	}
-	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(httpListener{s.connections.listen(listener), s.config.TLS}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -146,7 +146,7 @@ func (s *Server) ServeHTTPOn(listener net.Listener) error {
 
 // ServeGRPCOn serves gRPC on a plain TCP listener until Shutdown.
 func (s *Server) ServeGRPCOn(listener net.Listener) error {
-	if err := s.grpc.Serve(s.connections.listen(listener, grpcConnectionBytes)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpc.Serve(s.connections.listen(listener)); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -154,9 +154,7 @@ func (s *Server) ServeGRPCOn(listener net.Listener) error {
 
 // Shutdown refuses new requests and lets those under way finish, until the context ends. Call it once.
 func (s *Server) Shutdown(ctx context.Context) {
-	defer s.workers.Wait() // They may be reading a store that is about to close.
-	defer s.heavy.stop()
-	defer s.ordinary.stop()
+	defer s.store.Lock() // Turns may be reading a store that is about to close.
 	s.drain()
 	defer s.stop()
 	defer context.AfterFunc(ctx, s.stop)()

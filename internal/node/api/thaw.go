@@ -63,10 +63,8 @@ func (t *thaw) frozen(now machine.Instant) bool {
 // over reports whether a spell has ended, even if the watch has not yet woken to say so.
 func (t *thaw) over(s *spell) bool { return t.frozen(clock.Now()) || s.Err() != nil }
 
-// abandoned reports whether a call's caller has hung up. Just after a freeze it gives that time to show.
-func (t *thaw) abandoned(call context.Context) bool {
-	if now := clock.Now(); t.frozen(now) || now.Sub(machine.Instant(t.thawed.Load())) < thawLasts {
-		clock.Sleep(call, hangUpWait)
-	}
-	return call.Err() != nil
+// recent reports whether a freeze has only just ended. A call must then wait for hangUpWait to see whether its caller has hung up.
+func (t *thaw) recent() bool {
+	now := clock.Now()
+	return t.frozen(now) || now.Sub(machine.Instant(t.thawed.Load())) < thawLasts
 }

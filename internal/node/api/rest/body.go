@@ -68,16 +68,7 @@ func (in *input) read(size int) []byte {
 	body := make([]byte, 0, min(size+1, firstRoom))
 	for len(body) <= size {
 		if len(body) == cap(body) {
-			room := min(size+1, 4*cap(body))
-			// Decoding makes a second copy.
-			release, refusal := in.node.Reserve(in.caller, in.http.PathValue("tenant"), 2*(room-cap(body)))
-			if refusal != nil {
-				in.refuse(refusal)
-				in.release()
-				in.discard()
-				return nil
-			}
-			body, in.reserved = append(make([]byte, 0, room), body...), append(in.reserved, release)
+			body = append(make([]byte, 0, min(size+1, 2*cap(body))), body...)
 		}
 		n, err := in.http.Body.Read(body[len(body):cap(body)])
 		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
@@ -90,17 +81,15 @@ func (in *input) read(size int) []byte {
 	return body
 }
 
-// release gives back the memory of the body. A request that is admitted is charged for it anew.
-func (in *input) release() {
-	for _, release := range in.reserved {
-		release()
-	}
-	in.reserved = nil
-}
+// Discarder is a request's body that is told when no more of it will be kept.
+type Discarder interface{ Discard() }
 
 // discard reads past a body that is somewhat too long. Many clients look for an answer only after
 // sending it all, and would see a broken connection in place of the refusal.
 func (in *input) discard() {
+	if body, is := in.http.Body.(Discarder); is {
+		body.Discard()
+	}
 	if in.http.Header.Get("Expect") == "" && in.http.ContentLength <= 4*limits.RequestBytes {
 		_, _ = io.CopyN(io.Discard, in.http.Body, 4*limits.RequestBytes)
 	}

@@ -18,13 +18,11 @@ import (
 // input reads the parts of an HTTP request. It keeps the first thing that is wrong with them, so
 // that a route reads as a plain translation.
 type input struct {
-	node     Node
-	http     *http.Request
-	caller   *pb.Credential
-	query    url.Values
-	refusal  *pb.Error
-	reserved []func() // each releases some of the memory that the body was read into
-	secret   string   // of the credential that the request makes
+	http    *http.Request
+	caller  *pb.Credential
+	query   url.Values
+	refusal *pb.Error
+	secret  string // of the credential that the request makes
 }
 
 // newInput begins to read a request that takes these parameters, and refuses it if it has others.

@@ -27,12 +27,10 @@ const jsonType = "application/json"
 type Node interface {
 	// Identify returns the credential in a request's Authorization header.
 	Identify(*http.Request) (*pb.Credential, *pb.Error)
-	// Reserve charges a caller for memory, on behalf of a tenant if it names one, until release is called.
-	Reserve(caller *pb.Credential, tenant string, bytes int) (release func(), _ *pb.Error)
 	// Call serves a request, and calls deliver once before it returns.
 	Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
-	// Refused is told of a request that cannot be given to Call. It keeps a caller waiting who sends many such.
-	Refused(r *http.Request, caller *pb.Credential, request *pb.Request, refusal *pb.Error)
+	// Refused is told of a request that cannot be given to Call.
+	Refused(request *pb.Request, refusal *pb.Error)
 	// Ready is what /readyz says.
 	Ready() bool
 }
@@ -172,12 +170,11 @@ func (s server) serve(route *route) http.HandlerFunc {
 			return
 		}
 		in := newInput(r, route.parameters)
-		in.node, in.caller = s.node, caller
+		in.caller = caller
 		in.screen(route)
 		request := route.request(in)
-		in.release()
 		if in.refusal != nil {
-			s.node.Refused(r, caller, request, in.refusal)
+			s.node.Refused(request, in.refusal)
 			refuse(w, r, in.refusal)
 			return
 		}

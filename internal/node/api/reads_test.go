@@ -2,6 +2,9 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,10 +13,11 @@ import (
 
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// stuck returns a backend whose reads keep their workers until the test lets go.
+// stuck returns a backend whose reads keep their slots until the test lets go.
 func stuck() (backend *script, letGo func()) {
 	released, letGo := context.WithCancel(context.Background())
 	return answering(func(request *pb.Request) *pb.Response {
@@ -24,9 +28,9 @@ func stuck() (backend *script, letGo func()) {
 	}), letGo
 }
 
-// occupy gives each of the ordinary lane's workers a read.
+// occupy gives a read to each slot that reads may have.
 func occupy(t *testing.T, s *Server, backend *script) {
-	for i := range int64(memoryBytes / workerBytes) {
+	for i := range int64(min(memoryBytes/readBytes, 4*runtime.GOMAXPROCS(0))) {
 		exchangeOn(t, s, adminToken, get(1, "occupier"))
 		await(func() bool { return backend.submitted.Load() > i })
 	}
@@ -52,7 +56,7 @@ func TestABurstOfReadsIsQueuedAndNotShed(t *testing.T) {
 	for range batches {
 		streams = append(streams, exchangeOn(t, s, tenantToken, requests...))
 	}
-	await(func() bool { return s.ordinary.length() == batches*len(requests) })
+	await(func() bool { return s.gate.Waiting(gate.Reading) == batches })
 
 	// Neither a write nor an operator's order waits behind them.
 	write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}}}}
@@ -80,7 +84,7 @@ func TestReadsWhoseCallersHaveGoneAreDropped(t *testing.T) {
 	hasty.TimeoutMs = 1
 	timedOut := exchangeOn(t, s, tenantToken, hasty)
 	_ = must(pb.NewHomeportClient(conn).Exchange(bearing(t, tenantToken))).Send(&pb.RequestBatch{Requests: []*pb.Request{get(2, "acme")}})
-	await(func() bool { return s.ordinary.length() == 2 })
+	await(func() bool { return s.gate.Waiting(gate.Reading) == 2 })
 	open := openStreams(s)
 	conn.Close()
 	await(func() bool { return openStreams(s) < open })
@@ -122,7 +126,6 @@ func TestOneTenantsLargeReadsDoNotHoldUpItsBatch(t *testing.T) {
 func TestASmallReadIsNotRefusedForWantOfRoomForALargeOne(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 	s.memory.Charge(quota.Holding{Payer: quota.PayerOf("another", ""), Bytes: memoryBytes - limits.RecordBytes})
-	s.time.reading.Charge(quota.PayerOf("shop", "acme"), time.Minute, s.now())
 	if answer := must(exchangeOn(t, s, tenantToken, get(1, "acme")).Recv()).Responses[0]; answer.GetGet() == nil {
 		t.Errorf("got %v", answer)
 	}
@@ -141,9 +144,30 @@ func TestALongPageHoldsUpNoGetOfItsOwnTenant(t *testing.T) {
 		return record(make([]byte, limits.RecordBytes))
 	}))
 	list := &pb.Request{Id: 1, Body: &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Limit: limits.PageItems}}}
-	must(exchangeOn(t, s, adminToken, list).Recv()) // enough to be overdrawn, were it charged
+	must(exchangeOn(t, s, adminToken, list).Recv())
 	stream := exchangeOn(t, s, adminToken, list, get(2, "acme"))
 	if answers := must(stream.Recv()).Responses; len(answers) != 1 || answers[0].Id != 2 {
 		t.Errorf("it was answered %v", answers)
+	}
+}
+
+func TestEachReadGetsItsOwnAnswerWhenItsBatchIsSplit(t *testing.T) {
+	s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+		return record(append([]byte(request.GetGet().GetKey()+request.GetList().GetPrefix()+" "), make([]byte, bulkyAnswer)...))
+	}))
+	var requests []*pb.Request
+	for id := range uint64(60) {
+		request := get(id, fmt.Sprint("tenant-", id%3))
+		if request.GetGet().Key = fmt.Sprint(id); id%5 == 4 {
+			request.Body = &pb.Request_List{List: &pb.ListRequest{Tenant: "acme", Prefix: fmt.Sprint(id), Limit: limits.PageItems}}
+		}
+		requests = append(requests, request)
+	}
+	c := dialFrames(t, s, adminToken)
+	c.send(requests...)
+	for id, response := range c.answers(t, len(requests)) {
+		if key, _, _ := strings.Cut(string(response.GetGet().GetValue()), " "); key != fmt.Sprint(id) {
+			t.Errorf("request %d was given the answer to %q", id, key)
+		}
 	}
 }

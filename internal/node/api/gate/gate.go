@@ -1,0 +1,290 @@
+// Package gate decides when work for a node's callers may run.
+//
+// There are a few slots, one fewer than the node has processors, and all work for callers is done in a [Turn] that
+// holds one. However many callers come, Go's scheduler then has only a few goroutines to run besides the core's.
+// A turn is timed and charged to its payer, and a free slot goes to the payer that has lately used least. Nobody
+// waits while there is a slot for them, and nothing has a price: whatever runs in a turn is paid for.
+//
+// CockroachDB's admission control is the model, both for the slots and for adding to them while processors are idle.
+package gate
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Kind is a kind of work. Each may hold only so many of the slots.
+type Kind int
+
+const (
+	// Serving is receiving, decoding and answering for a caller that has shown a valid token.
+	Serving Kind = iota
+	// Reading is a look at the store. It may wait for the disk, so it cannot have the last slot.
+	Reading
+	// Stranger is all work on a connection that has shown no valid token.
+	Stranger
+	kinds
+)
+
+const (
+	// The gate looks at the processors every watchPeriod, for as long as somebody waits.
+	watchPeriod = time.Millisecond
+	// A look that is this late has waited for a processor, as the core's loop then does too.
+	lateWatch = 5 * time.Millisecond
+	// After that no slot is added for calmTime, unless nothing at all is running.
+	calmTime = 50 * time.Millisecond
+	// manyGoroutines is more than wait for a thread on a node that keeps up.
+	manyGoroutines = 16
+	// A turn that has lasted for longestTurn loses its slot, unless it is Reading. It may be inside gRPC or net/http,
+	// waiting for something that its caller controls. Its payer is still charged for all of the time.
+	longestTurn = 20 * time.Millisecond
+)
+
+// Gate is safe from any goroutine.
+type Gate struct {
+	usage      *quota.Usage
+	processors int
+	started    time.Time
+	lookDue    atomic.Int64
+	wasCrowded atomic.Bool
+
+	mu sync.Mutex
+	// slots follows the processors: see watch.
+	slots, usual, most int
+	holders            []*Turn
+	queues             [kinds]queue
+	backlog            quota.Backlog // of reads
+	watching           bool
+	watchDue, wasLate  machine.Instant
+}
+
+type queue struct {
+	quota.Queue[*Turn]
+	waiting, holding, most int
+}
+
+// New returns the gate of a node that has so many processors, and memory for so many reads at once.
+func New(usage *quota.Usage, processors, reads int) *Gate {
+	g := &Gate{usage: usage, processors: processors, started: time.Now(), usual: max(2, processors-1)}
+	g.slots, g.most = g.usual, max(g.usual, reads+1)
+	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
+		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
+	}
+	return g
+}
+
+func (g *Gate) now() machine.Instant { return machine.Instant(time.Since(g.started)) }
+
+// Waiting returns how many turns of a kind wait for a slot.
+func (g *Gate) Waiting(kind Kind) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.queues[kind].waiting
+}
+
+// Holding returns how many turns of a kind have a slot.
+func (g *Gate) Holding(kind Kind) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.queues[kind].holding
+}
+
+// Overloaded reports whether reads have been arriving faster than they are served, for longer than a burst lasts, and
+// further ones of a payer are waiting. One whose read was only delayed by the flood of others is not overloaded.
+func (g *Gate) Overloaded(payer quota.Payer) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.backlog.Observe(g.queues[Reading].waiting, g.now())
+	return g.backlog.Overloaded() && g.queues[Reading].Has(payer)
+}
+
+// Turn is one line of work, which holds a slot between each Begin and End. It is safe from any goroutine.
+type Turn struct {
+	gate      *Gate
+	beginning sync.Mutex
+	granted   chan struct{}
+
+	// These are guarded by the gate's lock.
+	running bool
+	kind    Kind
+	payer   quota.Payer
+	began   machine.Instant
+}
+
+// NewTurn returns a turn that has not begun.
+func (g *Gate) NewTurn() *Turn { return &Turn{gate: g} }
+
+// Begin waits for a slot, unless the turn has begun already.
+//
+// If others wait, in the gate or in Go's scheduler, it then goes to the back of Go's queue with its slot. Without that,
+// callers who pass a slot from one to the next would keep a processor to themselves, since Go runs a goroutine that was
+// just woken before all others. And on one thread no slot would ever be found taken, so that 300 callers would each run
+// for their 10 ms in front of the core's loop. As it is they find the slots taken, and leave Go's queue for the gate's.
+func (t *Turn) Begin(kind Kind, payer quota.Payer) {
+	t.beginning.Lock()
+	defer t.beginning.Unlock()
+	if !t.tryBegin(kind, payer) {
+		<-t.granted
+		runtime.Gosched()
+	} else if t.gate.crowded() {
+		runtime.Gosched()
+	}
+}
+
+// crowded reports whether many goroutines wait for a thread. It looks once in a watchPeriod at most.
+func (g *Gate) crowded() bool {
+	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(watchPeriod)) {
+		g.wasCrowded.Store(busyGoroutines() > g.processors+manyGoroutines)
+	}
+	return g.wasCrowded.Load()
+}
+
+// tryBegin joins the queue if it reports false.
+func (t *Turn) tryBegin(kind Kind, payer quota.Payer) bool {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.running {
+		return true
+	}
+	t.kind, t.payer = kind, payer
+	if q := &g.queues[kind]; len(g.holders) < g.slots && q.holding < q.most { // Then nobody of this kind waits.
+		g.seat(t)
+		return true
+	}
+	if t.granted == nil {
+		t.granted = make(chan struct{}, 1)
+	}
+	g.queues[kind].Push(payer, t)
+	g.queues[kind].waiting++
+	if !g.watching {
+		g.watchSoon()
+	}
+	return false
+}
+
+// ChargeTo has another payer pay for the rest of the turn.
+func (t *Turn) ChargeTo(payer quota.Payer) {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.running {
+		g.charge(t)
+		t.payer = payer
+	}
+}
+
+// TryReading goes on with a turn as Reading, if it has a slot and that overtakes no other read.
+func (t *Turn) TryReading() bool {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch reads := &g.queues[Reading]; {
+	case reads.waiting > 0 || !slices.Contains(g.holders, t) || t.kind != Reading && reads.holding == reads.most:
+		return false
+	case t.kind != Reading:
+		g.queues[t.kind].holding--
+		reads.holding++
+		t.kind = Reading
+		g.dispatch()
+	}
+	return true
+}
+
+// End charges for the turn and frees its slot. It does nothing if the turn has not begun.
+func (t *Turn) End() {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.running {
+		t.running = false
+		g.charge(t)
+		g.unseat(t)
+		g.dispatch()
+	}
+}
+
+func (g *Gate) charge(t *Turn) {
+	now := g.now()
+	g.usage.Charge(t.payer, now.Sub(t.began))
+	t.began = now
+}
+
+func (g *Gate) seat(t *Turn) {
+	t.running, t.began, g.holders = true, g.now(), append(g.holders, t)
+	g.queues[t.kind].holding++
+}
+
+func (g *Gate) unseat(t *Turn) {
+	if i := slices.Index(g.holders, t); i >= 0 {
+		g.holders = slices.Delete(g.holders, i, i+1)
+		g.queues[t.kind].holding--
+	}
+}
+
+// dispatch gives each free slot to whoever has used least, of the kinds that may have another.
+func (g *Gate) dispatch() {
+	for len(g.holders) < g.slots {
+		var next *queue
+		for _, kind := range [...]Kind{Reading, Serving, Stranger} { // Of equals, work that is under way goes first.
+			if q := &g.queues[kind]; q.waiting > 0 && q.holding < q.most && (next == nil || g.usage.Less(q.Peek(), next.Peek())) {
+				next = q
+			}
+		}
+		if next == nil {
+			return
+		}
+		t, _ := next.Pop(next.Next())
+		next.waiting--
+		g.seat(t)
+		t.granted <- struct{}{}
+	}
+}
+
+func (g *Gate) watchSoon() {
+	g.watching, g.watchDue = true, g.now().Add(watchPeriod)
+	time.AfterFunc(watchPeriod, g.watch)
+}
+
+// watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
+// away while none is. It halves them if it is late itself, which also shows when other processes want the machine.
+func (g *Gate) watch() {
+	busy := busyGoroutines()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.now()
+	for _, t := range slices.Clone(g.holders) {
+		if t.kind != Reading && now.Sub(t.began) > longestTurn {
+			g.charge(t)
+			g.unseat(t)
+		}
+	}
+	switch {
+	case now.Sub(g.watchDue) > lateWatch:
+		g.slots, g.wasLate = max(1, g.slots/2), now
+	case busy >= g.processors && g.slots > g.usual:
+		g.slots--
+	case len(g.holders) < g.slots:
+	case busy == 0 || now.Sub(g.wasLate) > calmTime && (g.slots < g.usual || busy < g.processors-1):
+		g.slots = min(g.most, g.slots+1)
+	}
+	g.dispatch()
+	g.backlog.Observe(g.queues[Reading].waiting, now)
+	if g.watching = g.queues[Serving].waiting+g.queues[Reading].waiting+g.queues[Stranger].waiting > 0; g.watching {
+		g.watchSoon()
+	}
+}
+
+// busyGoroutines counts those that are running or ready to, besides the caller.
+func busyGoroutines() int {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
+}

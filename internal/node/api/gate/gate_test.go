@@ -1,0 +1,103 @@
+package gate
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/quota"
+)
+
+func await(condition func() bool) {
+	for !condition() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// begin returns a turn that has a slot.
+func begin(g *Gate, kind Kind, credential string) *Turn {
+	turn := g.NewTurn()
+	turn.Begin(kind, quota.PayerOf(credential, ""))
+	return turn
+}
+
+func TestAFreeSlotGoesToWhoeverHasUsedLeast(t *testing.T) {
+	usage := &quota.Usage{}
+	usage.Charge(quota.PayerOf("busy", ""), 20*time.Millisecond)
+	usage.Charge(quota.PayerOf("hog", ""), 100*time.Millisecond)
+	g := New(usage, 1, 1)
+	holder, served := begin(g, Reading, "holder"), make(chan string)
+	for i, credential := range []string{"hog", "busy", "quiet"} {
+		go func() {
+			defer begin(g, Reading, credential).End()
+			served <- credential
+		}()
+		await(func() bool { return g.Waiting(Reading) == i+1 })
+	}
+	holder.ChargeTo(quota.PayerOf("hog", "")) // A slow machine must not make the others' use be forgotten.
+	holder.End()
+	if first := <-served; first != "quiet" {
+		t.Errorf("%s went first", first)
+	}
+	if rest := []string{<-served, <-served}; !slices.Contains(rest, "hog") {
+		t.Errorf("the rest were %v", rest)
+	}
+}
+
+func TestAPayerMayHaveAllThatNobodyElseWants(t *testing.T) {
+	usage := &quota.Usage{}
+	usage.Charge(quota.PayerOf("hog", ""), time.Hour)
+	g := New(usage, 8, 32)
+	for range 7 {
+		if !g.NewTurn().tryBegin(Reading, quota.PayerOf("hog", "")) {
+			t.Fatal("it waits beside a free slot")
+		}
+	}
+}
+
+func TestStrangersWaitWhileCallersDoNot(t *testing.T) {
+	g := New(&quota.Usage{}, 4, 16)
+	begin(g, Stranger, "one")
+	if g.NewTurn().tryBegin(Stranger, quota.PayerOf("another", "")) || !g.NewTurn().tryBegin(Serving, quota.PayerOf("shop", "")) {
+		t.Error("a second stranger got a slot, or a caller got none")
+	}
+}
+
+func TestReadsThatAreStuckLeaveASlotAndAreNotAddedTo(t *testing.T) {
+	const reads = 4
+	g, reading := New(&quota.Usage{}, 1000, reads), atomic.Int64{}
+	for i := range 3 * reads {
+		go func() {
+			begin(g, Reading, fmt.Sprint(i))
+			reading.Add(1)
+		}()
+	}
+	await(func() bool { return g.Waiting(Reading) == 2*reads })
+	time.Sleep(2 * longestTurn)
+	if turn := begin(g, Serving, "operator"); turn.TryReading() || reading.Load() > reads {
+		t.Errorf("%d reads are under way, or another went ahead of those that wait", reading.Load())
+	}
+}
+
+func TestSlotsAreAddedWhileTheirHoldersWaitForTheDisk(t *testing.T) {
+	const reads = 16
+	g := New(&quota.Usage{}, 3, reads)
+	var all sync.WaitGroup
+	for range reads {
+		all.Go(func() { begin(g, Reading, "shop") })
+	}
+	all.Wait()
+}
+
+func TestATurnThatNeverEndsLosesItsSlotAndIsPaidFor(t *testing.T) {
+	usage := &quota.Usage{}
+	g := New(usage, 1, 1)
+	begin(g, Stranger, "stuck")
+	begin(g, Stranger, "next")
+	if !usage.Less(quota.PayerOf("next", ""), quota.PayerOf("stuck", "")) {
+		t.Error("it was free")
+	}
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/node/api/gate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// turnTime is how long a task reads before it gives up its slot. A read is never cut short.
+	turnTime = time.Millisecond
+	// In an overload a read waits for shortPatience, so that those which are served have not waited long.
+	shortPatience = 100 * time.Millisecond
+	// taskBytes is the stack of a goroutine that waits for its turn.
+	taskBytes = 8 << 10
+)
+
+// task is gets and lists of one batch that are made one after another.
+//
+// A batch stays whole if it can: one packet in, one packet out. But it can have a thousand tenants' gets behind one
+// tenant's pages of 4 MiB. So once a read has turned out slow or bulky, the rest of that tenant's become a task of
+// their own, which that tenant pays for. A list that asks for a long page does at once, since even the first
+// would hold up its batch for milliseconds.
+type task struct {
+	*batch
+	payer  quota.Payer
+	passes []*pass // of the batch, where each must stay in its place
+	apart  bool    // it has one tenant's reads
+	// bulky is the size of the last answer, if that was bulky.
+	bulky atomic.Int64
+}
+
+// startReads makes a batch's first reads in its caller's turn, if there is one and no other reads wait.
+// The reads of many tenants are paid for by their connection, in an account apart from that for receiving, so that neither starves the other.
+func (b *batch) startReads(turn *gate.Turn, passes []pass) {
+	t := &task{batch: b, payer: b.held.Part(^b.connection), passes: make([]*pass, 0, len(passes))}
+	for i := range passes {
+		if p := &passes[i]; p.long {
+			(&task{batch: b, payer: p.held.Payer, passes: []*pass{p}, apart: true}).start(func() {})
+		} else {
+			t.passes = append(t.passes, p)
+		}
+	}
+	if len(t.passes) > 0 && !slices.ContainsFunc(t.passes, func(p *pass) bool { return p.held.Payer != t.passes[0].held.Payer }) {
+		t.payer = t.passes[0].held.Payer
+	}
+	served := b.served
+	if len(t.passes) == 0 || turn != nil && turn.TryReading() {
+		t.read()
+		served()
+		served = func() {}
+	}
+	t.start(served)
+}
+
+// split makes a task of the reads that one payer has left. Its last answer had so many bytes, if it was bulky.
+func (t *task) split(payer quota.Payer, bulky int64) {
+	other := &task{batch: t.batch, payer: payer, apart: true}
+	other.bulky.Store(bulky)
+	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
+		if p.held.Payer == payer {
+			other.passes = append(other.passes, p)
+		}
+		return p.held.Payer == payer
+	})
+	other.start(func() {})
+}
+
+// start makes the task's reads in as many turns as they take, and calls then after the first.
+func (t *task) start(then func()) {
+	if len(t.passes) == 0 {
+		return
+	}
+	s, held := t.server, quota.Holding{Payer: t.payer, Bytes: taskBytes}
+	s.memory.Charge(held)
+	go func() {
+		defer s.memory.Release(held)
+		for turn := s.gate.NewTurn(); len(t.passes) > 0; then = func() {} {
+			// The next answer is likely to be as large as the last, and is not made until there is room for it.
+			if next := (quota.Holding{Payer: t.payer, Bytes: t.copies * int(t.bulky.Load())}); next.Bytes > 0 {
+				s.await(t.gone, t.payer, t.arrived, func() bool { return s.memory.Fits(next) })
+			}
+			turn.Begin(gate.Reading, t.payer)
+			t.read()
+			turn.End()
+			then()
+		}
+	}()
+}
+
+// read is one turn's work.
+func (t *task) read() {
+	if len(t.passes) == 0 {
+		return
+	}
+	refusal := t.obstacle()
+	if refusal == nil && !t.server.store.TryRLock() {
+		refusal = errGone
+	}
+	if refusal != nil {
+		for _, p := range t.passes {
+			t.refuse(p, refusal)
+		}
+		t.passes = nil
+		return
+	}
+	defer t.server.store.RUnlock()
+	t.server.config.Backend.Read(t.caller.Name, func(read func(*pb.Request) bool) {
+		now := t.server.now()
+		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
+			first, began := t.passes[0], now
+			request, payer := first.request, first.held.Payer
+			if t.passes = t.passes[1:]; request.Expired(now.Sub(t.arrived)) {
+				t.refuse(first, errGone)
+				continue
+			}
+			first.request = nil
+			t.bulky.Store(0)
+			more, now = read(request), t.server.now()
+			switch bulky := t.bulky.Load(); {
+			case t.apart:
+				more = more && bulky == 0
+			case bulky > 0 || now.Sub(began) > turnTime/2:
+				t.split(payer, t.bulky.Swap(0))
+			}
+		}
+	}, t.reply)
+}
+
+func (t *task) reply(response *pb.Response) {
+	if size := t.answerSized(response); size >= bulkyAnswer {
+		t.bulky.Store(int64(size))
+	}
+}
+
+// obstacle returns why the rest of the reads will not be made, if they will not.
+func (t *task) obstacle() *pb.Error {
+	switch waited := t.server.now().Sub(t.arrived); {
+	case t.abandoned():
+		return errGone
+	case t.frozen():
+		return errFrozen
+	case waited > quota.BurstPatience || waited > shortPatience && t.server.gate.Overloaded(t.payer):
+		return errNoTime
+	}
+	return nil
+}
