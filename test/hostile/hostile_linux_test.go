@@ -62,6 +62,17 @@ func TestAttacks(t *testing.T) {
 		{"requests that swell as they are decoded", swellingRequests},
 		{"idle strangers", idleStrangers},
 		{"creations", creations},
+		{"possible losses", func(a *assault) {
+			a.flood(4, a.tokens["shop"], pause, batch(limits.BatchRequests, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}))
+		}},
+		{"pipelined probes", pipelinedProbes},
+		{"console ranges", consoleRanges},
+		{"bad content types", badContentTypes},
+		{"scrapes left unread", scrapesLeftUnread},
+		{"long waits that are over at once", func(a *assault) {
+			request := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: hog, WaitMs: 30_000}}}
+			a.flood(4, a.tokens[hog], 0, batch(1024, request))
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) { s.withstand(t, c.attack) })
 	}
@@ -69,6 +80,16 @@ func TestAttacks(t *testing.T) {
 		a := s.withstand(t, func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(16, failingCommit())) })
 		if a.answers.Load() > a.writes.Load() {
 			t.Errorf("the shard made %d of these, and only %d of the neighbour's small writes", a.answers.Load(), a.writes.Load())
+		}
+	})
+	t.Run("nothing is left held", func(t *testing.T) {
+		for _, target := range s.targets {
+			harness.Eventually(t, target.Name+" holds no request", func() error {
+				if page := s.Do(target.Name, "GET", "/metrics", "").Body; !strings.Contains(page, `homeport_callers_memory_bytes{pool="requests"} 0`) {
+					return errors.New("it holds some")
+				}
+				return nil
+			})
 		}
 	})
 	t.Run("padded gets that wait", func(t *testing.T) { s.withstandWaiting(t, paddedGets) })

@@ -144,6 +144,10 @@ func (s *siege) operatorAsks(round int) error {
 	return s.Do(s.targets[round%nodes].Name, "POST", "/v1/failovers", `{"from":"west","dry_run":true}`, "Connection", "close").OK()
 }
 
+func (s *siege) monitorScrapes(round int) error {
+	return s.Do(s.targets[round%nodes].Name, "GET", "/metrics", "", "Connection", "close").OK()
+}
+
 // assault is one attack under way.
 type assault struct {
 	*siege
@@ -158,6 +162,7 @@ func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
 	bystanders := map[string]func(round int) error{
 		"the neighbour's write": func(int) error { return s.neighbourWrites() }, "the neighbour's read": func(int) error { return s.neighbourReads() },
 		"the neighbour's new connection": s.neighbourConnects, "the neighbour's new call": s.neighbourCalls, "the operator's request": s.operatorAsks,
+		"the monitor's scrape": s.monitorScrapes,
 	}
 	for what, try := range bystanders {
 		harness.Eventually(t, what+" before the attack", func() error { return errors.Join(try(0), try(1), try(2), try(3)) })

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -113,11 +112,10 @@ func (a *assault) floodUnread(streams int, token, method string, frame codec.Fra
 
 // hold sends some bytes, reads nothing, and keeps the connection open until the attack ends.
 func (a *assault) hold(address string, sent []byte) {
-	conn, err := new(net.Dialer).DialContext(a.ctx, "tcp", strings.TrimPrefix(address, "http://"))
-	if err != nil {
+	conn := a.connect(address)
+	if conn == nil {
 		return
 	}
-	context.AfterFunc(a.ctx, func() { _ = conn.Close() })
 	_ = conn.(*net.TCPConn).SetReadBuffer(4096)
 	if _, err := conn.Write(sent); err == nil {
 		<-a.ctx.Done()

@@ -1,0 +1,91 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"tidewell.dev/homeport/internal/clusterfile"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// These attacks need no token.
+
+func pipelinedProbes(a *assault) {
+	requests := slices.Repeat([]byte("GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n"), 1000)
+	a.from(300, func(target clusterfile.Node) { a.pump(target.HTTP, requests) })
+}
+
+func consoleRanges(a *assault) {
+	request := "GET /console/pages/ledger.js HTTP/1.1\r\nHost: h\r\nRange: bytes=0-0" + strings.Repeat(",0-0", 3500) + "\r\n\r\n"
+	a.from(200, func(target clusterfile.Node) { a.pump(target.HTTP, []byte(request)) })
+}
+
+func scrapesLeftUnread(a *assault) {
+	requests := slices.Repeat([]byte("GET /metrics HTTP/1.1\r\nHost: h\r\n\r\n"), 500)
+	a.from(16, func(target clusterfile.Node) { a.hold(target.HTTP, requests) })
+}
+
+// badContentTypes has gRPC refuse calls by itself, before any of our code has seen them, and reads none of the refusals.
+func badContentTypes(a *assault) {
+	a.from(6, func(target clusterfile.Node) {
+		conn := a.connect(target.GRPC)
+		if conn == nil {
+			return
+		}
+		_ = conn.(*net.TCPConn).SetReadBuffer(4096)
+		wire, headers := bytes.NewBuffer(calls(0, "", "", 0, nil)), new(bytes.Buffer)
+		framer, encoder := http2.NewFramer(wire, nil), hpack.NewEncoder(headers)
+		for id := uint32(1); ; id += 2 {
+			headers.Reset()
+			for _, field := range [][2]string{{":method", "POST"}, {":path", pb.Homeport_Get_FullMethodName}, {"content-type", strings.Repeat("x", 3000)}} {
+				_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+			}
+			_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})
+			if wire.Len() > 16<<10 {
+				if _, err := wire.WriteTo(conn); err != nil {
+					return
+				}
+			}
+		}
+	})
+}
+
+func endlessHeadersFromStrangers() []byte {
+	wire := []byte("GET /healthz HTTP/1.1\r\n")
+	for i := range 300 {
+		wire = fmt.Appendf(wire, "%x:\r\n", i)
+	}
+	return wire
+}
+
+// connect returns a connection that is closed when the attack ends, or nil.
+func (a *assault) connect(address string) net.Conn {
+	conn, err := new(net.Dialer).DialContext(a.ctx, "tcp", strings.TrimPrefix(address, "http://"))
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(a.ctx, func() { _ = conn.Close() })
+	return conn
+}
+
+// pump sends the same bytes over and over, and reads the answers.
+func (a *assault) pump(address string, sent []byte) {
+	conn := a.connect(address)
+	if conn == nil {
+		return
+	}
+	a.attackers.Go(func() { _, _ = io.Copy(io.Discard, conn) })
+	for {
+		if _, err := conn.Write(sent); err != nil {
+			return
+		}
+	}
+}
