@@ -15,7 +15,7 @@ the six seconds of a takeover. A gateway can do it for them, if it can put many 
 | Each request has its own token, on a connection opened with some caller's | That caller's revocation ends the connection, and that caller's flood holds it back, for all the others |
 | **Each request has its own token, on a connection that belongs to nobody** | Chosen |
 
-The node groups a batch by token, and judges and charges each group as if it had come alone. The connection's own costs go to the strangers until it has carried a valid token, and then to its address.
+The node groups a batch by token, and judges and charges each group as if it had come alone. The connection's own costs go to the strangers until it has carried a valid token, and then to its address (since [changed](one-gate.md#wrong-guesses) to the first two credentials that it shows).
 So to claim to be a gateway gains an attacker nothing but one more share for each address from which they can show a valid token. The request carries the token itself, and not its hash. Nodes store the hashes, and would
 otherwise be storing secrets.
 
