@@ -122,7 +122,8 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
-	raise(standing.Witness == "down", "the witness cannot be reached, so there is no automatic failover")
+	_, led := r.Directory.Leader() // only the directory's leader talks to the witness
+	raise(standing.Witness == "down" && led, "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
