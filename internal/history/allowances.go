@@ -83,7 +83,7 @@ func (t *tenant) tied(a, b *write, start, end time.Duration) bool {
 }
 
 // revivedThenLost reports whether a write's region was at that time the last to have taken over from its rival,
-// which put the write in force again, and later lost its disks.
+// which put the write in force again, and later lost its disks or gave way to an abandoned log.
 func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
 	writer := writerOf(w.epoch)
 	var last *Fault
@@ -93,7 +93,18 @@ func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {
 		}
 	}
 	lostLater := func(f *Fault) bool { return f.Kind == LostDisks && f.Target == writer.Name() && f.Start >= at }
-	return last != nil && last.Target == writer.Other().Name() && slices.ContainsFunc(t.faults, lostLater)
+	return last != nil && last.Target == writer.Other().Name() && (slices.ContainsFunc(t.faults, lostLater) || t.yetToGiveWay(last, at))
+}
+
+// yetToGiveWay reports whether the region that a rival took over from may have abandoned its log, and had not written since.
+func (t *tenant) yetToGiveWay(rivals *Fault, at time.Duration) bool {
+	abandoned := func(f *Fault) bool {
+		return f.Kind == AbandonedLog && f.Target == rivals.Target && f.Start >= rivals.Start && f.Start <= at
+	}
+	wroteSince := func(w *write) bool {
+		return writerOf(w.epoch).Name() == rivals.Target && w.sent > rivals.Start && w.firstAck() != nil && w.firstAck().End < at
+	}
+	return slices.ContainsFunc(t.faults, abandoned) && !slices.ContainsFunc(t.writes, wroteSince)
 }
 
 // doubtful reports whether the writes before a branch may not be the ones that the trunk has,

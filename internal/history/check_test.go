@@ -75,6 +75,11 @@ func TestAllowed(t *testing.T) {
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 			s.fault(LostDisks, "east")
 		},
+		"a repeat by a rival that then gives way to an abandoned log": func(s *story) {
+			s.fault(Rivals, "west")
+			s.fault(AbandonedLog, "west")
+			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+		},
 		"a lower epoch than a tied rival's": func(s *story) {
 			s.fault(Tie, "east")
 			s.rivalWrites(4)
@@ -205,6 +210,13 @@ var violations = []struct {
 	}},
 	{ruleFence, "the loser of rival takeovers acknowledges a repeat", func(s *story) {
 		s.fault(Rivals, "east")
+		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
+	}},
+	{ruleFence, "a rival repeats a write after it has given way to an abandoned log", func(s *story) {
+		s.fault(Rivals, "west")
+		s.fault(AbandonedLog, "west")
+		s.commit(pb.West, "k5", put("c", "5"), acknowledged(2, 5))
+		s.survives(put("c", "5"))
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},
 	{ruleFence, "a rival repeats a write that it has not built on", func(s *story) {

@@ -134,6 +134,9 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 			ended = true
 			if rivals && !answer.NotApplied() {
 				f.noteLasting(history.Rivals, f.region)
+				if ruling && f.logBudgetBytes == tinyBudgetBytes && !f.twoSites {
+					f.noteLasting(history.AbandonedLog, f.region)
+				}
 			}
 			f.noteTie(term)
 			if !answer.OK() && !answer.NotApplied() {
