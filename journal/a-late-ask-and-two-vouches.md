@@ -23,8 +23,9 @@ The witness ignores asks from before a restart, but only once it has believed th
 **Why the model missed it.** `model/votes.pml` had two blind spots, and either was enough. A restart discarded every ask from before it, which assumed the very rule that
 the code lacked. And every late ask was an accusation, which casts a new vote in the step that releases the old one. We found the second only because the mutant still survived after we had mended the first.
 
-With both removed, the model breaks in 16 steps without the mend (`model/check votes regain_vote`). It also showed a second way in, which nobody had reported: a region that does
+With both removed, the model breaks in 16 steps without the mend (`model/check votes region_confirms`). It also showed a second way in, which nobody had reported: a region that does
 not rule hears of a forgotten vote while it waits, the late ask releases that vote, and the region then takes over with it (`model/check votes believed_vote`). The same rule closes both.
+The witness has [since stopped confirming anyone](a-survivor-needs-no-human.md#unproved-disks-always-wait), which removes step 3 altogether.
 
 **Why the simulator missed it.** It had every ingredient, but drew each at a random time. The disks must be copied while the region rules. The ask must be late by more than a restart takes. And the
 region must lose the witness between being confirmed and its next ask, which it sends in the same millisecond. More than 30,000 seeds never did that.

@@ -36,20 +36,34 @@ A prototype first asked for an ordinary vote for 1.5 s, and only then put the wo
 | Such a restart is a freeze, and nothing waits | Right for the directory. But a shard that was taken over hours ago then serves its old records until its twin's first message arrives, which a story showed |
 | **The shard listens for its twin for a second, and then goes on by itself** | Chosen. It costs a second in a cut, and nothing otherwise. A shard that knows that it was taken over goes on waiting |
 
-The prototype also let a ruler on *unproved* disks resume after any time away, since the witness's vote shows that its charter is the latest. We left that out. The vote says nothing of its shards, and the other region is not there to say.
+## Unproved disks always wait
 
-## Mistakes that we found on the way
+A ruler on *unproved* disks used to go on by itself if the witness held its vote and it had been away for under 5 s, or the witness heard the other region. A shard whose own log held the takeover did so too.
+A prototype extended that to any time away. We left that out, and kept the old exception (`dcb2889`), since removing it adds a case that needs an operator.
+
+That was wrong. The simulator's new story of a ruler on old disks broke P1 with no operator involved, in seed 9111324 of `d803e6e`. The ruler went on from disks that lacked writes which the other region had received and shown.
+It then took over again, and stranded them. A second story needs no rejoin: with East dead, West served records that it had itself overwritten.
+
+| Option | Why not, or why |
+|---|---|
+| Mark a shard that went on alone, and refuse it a later takeover | It saves the writes that both regions had, but the shard still serves old records |
+| **Only the other region or an operator ends the wait of unproved disks** | Chosen. The exception existed for restarts of processes, which the watermark now covers. What is left is a real power loss of a lone region, or of all three machines of one of its shards, and that now always needs a `vouch` |
+
+## A repeat that the checker wrongly blamed
+
+Seed 147 of `d64c9a9` failed in the story of a recorded word. West, the later of two true rivals, held the lease and repeated the answer to a write that was in force in its history. When the regions met, West gave way,
+because East had [abandoned its log](../docs/ownership.md#long-absences-and-lost-disks). The checker allowed such a repeat if the history was later undone by a tie or by lost disks, and did not know this third way.
+It now allows it where the history declares that the earlier ruler may have abandoned its log, and only until that region acknowledges a write again.
+
+## A mistake that we found on the way
 
 A `vouch` used to stand in for the witness only if the witness was out of reach. But a witness that holds a vote for each region is in reach and grants nothing, so there a `vouch` did nothing. It now always lets a ruler grant its own lease, which is what the model had allowed all along.
-
-We made one of our own too. The witness at first refused to confirm a restarted ruler while the deposed region's leases lingered, though a confirmation gives no lease. Every test passed.
-A planted bug that had stopped being caught showed it: its story no longer got as far as the confirmation.
 
 ## What still needs an operator
 
 | Case | Why |
 |---|---|
-| A whole region loses power, and the other is out of reach | Its disks may be old, and nobody else has its writes |
+| A whole region or a whole shard loses power, and the other region is out of reach | Its disks may be old, and nobody else has its writes |
 | Between two sites, a region stalls for over 5 s while the other is out of reach | It may have been truly confirmed down, and nobody can tell it |
 | The survivor stalls, and the witness has died or restarted since the other region died | The other region may have come back and been given `witness_stopped`, or have told an earlier life of the witness that still runs |
 | The survivor stalls after a `confirm_down` against a ruler | The witness holds both votes. It could serve the later one, but a late request from the dead region could then pass for the later. We did not find a rule that was worth its risk |

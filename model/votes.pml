@@ -23,9 +23,8 @@ mtype:rule = {
 	region_behind,   // a region grants nothing to an asker that has missed a reign
 	witness_behind,  // nor does the witness
 	restart_waits,   // a restarted directory waits to be confirmed
-	forget_vote,     // a ruler that only the other region confirms no longer grants to itself
-	confirm_vote,    // the witness confirms only a ruler whose vote it holds
-	regain_vote,     // which does not grant to itself until the witness has believed it
+	forget_vote,     // a ruler that the other region confirms no longer grants to itself
+	region_confirms, // and the witness confirms nobody: a late ask may yet release the vote that it holds
 	believed_vote,   // a vote that was heard of while waiting allows no takeover
 	disbelieve       // once the witness has believed a restarted directory, it believes no ask from before
 }
@@ -162,8 +161,8 @@ active [2] proctype directory() {
 	}
 	:: d_step { Acting -> adopt(heard); printf("%d hears the witness\n", _pid) }
 	:: d_step {
-		!me.dead && me.waiting && Needs(confirm_vote, Ruling && held[_pid] && seen[_pid] == me.now.attempt && heard <= me.now.reign) ->
-		me.waiting = false; me.now.voted = me.now.voted && !Keeps(regain_vote);
+		!me.dead && me.waiting && !Keeps(region_confirms) && Ruling && held[_pid] && seen[_pid] == me.now.attempt && heard <= me.now.reign ->
+		me.waiting = false;
 		printf("the witness confirms %d\n", _pid)
 	}
 

@@ -125,6 +125,39 @@ func TestARegionThatLosesPowerInACutServesNothing(t *testing.T) {
 	equal(c, "the epoch in West", c.epochOfAWrite(west, "acme"), 2)
 }
 
+// The witness still holds West's vote, which says nothing of what West has written since its disks were copied.
+func TestARulerOnOldDisksServesNothingHoweverBrieflyItWasAway(t *testing.T) {
+	for name, machines := range map[string]int{"the whole region": 0, "the machines outside the directory": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6)
+			tenants := []string{"acme", "bolt", "cogs", "dyes"}
+			for _, tenant := range tenants {
+				c.create(tenant, east)
+			}
+			c.kill(east)
+			for _, tenant := range tenants {
+				c.epochOfAWrite(west, tenant)
+			}
+			old := c.disks(west)
+			for _, tenant := range tenants {
+				c.must(west, put(tenant, "a", "2", ""))
+			}
+			for _, n := range c.nodes[west][machines:] {
+				n.kill()
+			}
+			for i, n := range c.nodes[west][machines:] {
+				c.startNode(west, n, old[machines+i])
+			}
+			c.Run(20 * time.Second)
+			for _, tenant := range tenants {
+				if string(c.do(west, get(tenant, "a", "")).GetGet().GetValue()) == "1" {
+					c.Fatalf("West served a record of %s that it had overwritten", tenant)
+				}
+			}
+		})
+	}
+}
+
 func TestASurvivorThatLosesPowerForLongWaitsForAVouch(t *testing.T) {
 	c := newSurvivor(t, 3)
 	c.kill(west)

@@ -83,7 +83,7 @@ func TestANodeWithNoCopyShowsNoLessAfterARestart(t *testing.T) {
 	}
 }
 
-// The witness can confirm the decision, but only East knows whether the shards' logs are whole.
+// Only East knows whether the shards' logs are whole.
 func TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", west)
@@ -117,12 +117,14 @@ func TestARulerThatRestartsBeforeItsTakeoverCanBeVouchedFor(t *testing.T) {
 	c.must(west, put("acme", "a", "1", ""))
 }
 
-// The witness's word is enough for shards that have their takeover on their disks.
-func TestARulerThatRestartsAfterItsTakeoverGoesOn(t *testing.T) {
+func TestARulerThatRestartsAfterItsTakeoverGoesOnOnceItIsVouchedFor(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.kill(east)
 	c.awaitOwner("acme", west)
 	c.restartWith(west, c.disks(west))
+	c.Run(20 * time.Second)
+	equal(c, "the state", c.status(west).State, "fenced")
+	c.must(west, vouch("region"))
 	c.eventually("west writes again", func() bool { return c.do(west, put("acme", "a", "1", "")).GetCommit() != nil })
 }

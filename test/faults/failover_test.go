@@ -222,7 +222,6 @@ func TestTheSurvivorRestartsAsAWhole(t *testing.T) {
 		r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	}
 	r.powerOff("west")()
-	// The witness confirms it only if the restart took less than a lease, which depends on the machine.
 	r.must(west, vouch("region"))
 	r.writesAll(west, slices.Concat(allTenants(east), allTenants(west))...)
 	r.finishAfter(1)

@@ -200,9 +200,9 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
-		"take over from old disks on the witness's word",
+		"serve from old disks because the region rules",
 		[]edit{{"mirror/upkeep.go", "ruling && compared &&", "ruling && (compared || true) &&"}},
-		catcher{"internal/core", "TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion"},
+		catcher{"internal/core", "TestARulerOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
 		"re-seed the only copy of the writes that empty disks once made",
@@ -389,7 +389,7 @@ var mutants = []mutant{
 	},
 	{
 		"let the witness grant to the accused",
-		[]edit{{"witness/life.go", "return other.voted || ", "return "}},
+		[]edit{{"witness/life.go", "granted = !other.voted && ", "granted = "}},
 		catcher{"internal/core/witness", "TestOnlyALaterAttemptReleasesAVote"},
 	},
 	{
@@ -409,12 +409,12 @@ var mutants = []mutant{
 	},
 	{
 		"grant to a region that has a vote, against the other's",
-		[]edit{{"witness/life.go", "return other.voted || ", "return other.voted && !l.side(r).voted || "}},
+		[]edit{{"witness/life.go", "granted = !other.voted && ", "granted = (s.voted || !other.voted) && "}},
 		catcher{"internal/core/lease", "TestAWordIsRecordedAgainstTheRulersVote"},
 	},
 	{
 		"let the witness grant while a rival's leases linger",
-		[]edit{{"witness/life.go", " || now < other.lingers", ""}},
+		[]edit{{"witness/life.go", " && now >= other.lingers", ""}},
 		catcher{"internal/core/witness", "TestItGrantsNothingWhileTheLosingRivalsLeasesLinger"},
 	},
 	{
@@ -434,13 +434,8 @@ var mutants = []mutant{
 	},
 	{
 		"tell a waiting directory of a vote",
-		[]edit{{"witness/life.go", "a.Confirmed = ", "a.Voted = s.voted\na.Confirmed = "}},
+		[]edit{{"witness/life.go", "s.backlog, a.OtherBacklog = ", "a.Voted = s.voted\ns.backlog, a.OtherBacklog = "}},
 		catcher{"internal/core/witness", "TestItTellsOfNoVoteThatALateAskMayRelease"},
-	},
-	{
-		"confirm a ruler on unproved disks after any time away",
-		[]edit{{"witness/life.go", " && now.Sub(max(s.asked, other.asked)) < briefAbsence", " && other != nil"}},
-		catcher{"internal/core", "TestASurvivorThatLosesPowerForLongWaitsForAVouch"},
 	},
 	{
 		"let a vouch stand in for the witness",
@@ -501,11 +496,6 @@ var mutants = []mutant{
 		"concede while a doubt is owed",
 		[]edit{{"lease/presence.go", " && !k.charter.GetDoubtOwed()", ""}},
 		catcher{"internal/core", "TestARegionThatOwesADoubtGrantsNothing"},
-	},
-	{
-		"keep a vote that a late ask may release",
-		[]edit{{"lease/amend.go", "return &amendment{charter: c, what: \"confirmed by the witness\"}", "c.Voted = k.charter.GetVoted()\nreturn &amendment{charter: c, word: true}"}},
-		catcher{"internal/core", "TestALateAskReleasesTheVoteOfARulerThatTheWitnessHasConfirmed"},
 	},
 	{
 		"raise a tenant twice for one doubt",

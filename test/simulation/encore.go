@@ -170,7 +170,7 @@ func (f *fault) impairWitnessOf(region pb.Region, i impairment, matches func(lea
 }
 
 // rewindRuler brings a ruler back on disks from before it reinstated the other region, in a cut. What it had told
-// the witness meanwhile arrives late, and it may lose the witness at the very moment that it is confirmed.
+// the witness meanwhile arrives late, and it may lose the witness at the very moment that it stops waiting, if it does.
 func (f *fault) rewindRuler() {
 	if f.regionLost == f.region.Other() {
 		return
@@ -200,7 +200,6 @@ func (f *fault) rewindRuler() {
 		f.impairWitnessOf(f.region, impairment{loss: 1}, func(s lease.Standing) bool { return !s.Waiting })
 	}
 	f.lasts = 0
-	f.noteLasting(history.Rivals, f.region) // the other region may take over, and these disks know nothing of that
 	f.swapRegionDisks(false)
 	f.world.Run(25 * time.Second)
 }

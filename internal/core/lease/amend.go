@@ -81,26 +81,16 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	}
 }
 
-// endWait confirms a restarted directory, if anyone can.
+// endWait confirms a restarted directory once the other region has been heard. The witness cannot stand in for that,
+// even for a ruler whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
 func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
-	switch {
-	case now.Sub(k.awake) < listen:
-		return nil // the witness or a node may know of a reign that both directories have missed
-	case k.doubtAgreed():
-		k.confirm(c)
-		k.countDoubt(c)
-		return &amendment{charter: c, what: "confirmed by the other region"}
-	case k.witnessConfirms && !k.share.reign.Outranks(c.GetReign()):
-		// The decision is on this region's own disks and the vote still stands, so nothing has been decided
-		// since. A directory that had to be told of its own reign gets no such credit.
-		//
-		// The ruler does not keep its vote. The witness does not believe a waiting directory, so an ask from
-		// before the restart may yet arrive and release it. It regains the vote from an answer that also grants.
-		k.confirm(c)
-		return &amendment{charter: c, what: "confirmed by the witness"}
-	default:
+	// The witness or a node may know of a reign that both directories have missed.
+	if now.Sub(k.awake) < listen || !k.doubtAgreed() {
 		return nil
 	}
+	k.confirm(c)
+	k.countDoubt(c)
+	return &amendment{charter: c, what: "confirmed by the other region"}
 }
 
 // confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so

@@ -25,8 +25,6 @@ type keeper struct {
 	// farHeard and witnessHeard are when the latest ask that each answered was made.
 	farHeard, witnessHeard machine.Instant
 	witness                *leasepb.WitnessAnswer
-	// witnessConfirms says that the witness has allowed this waiting ruler to end its wait.
-	witnessConfirms bool
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
@@ -194,7 +192,6 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
-	k.witnessConfirms = k.witnessConfirms || a.GetConfirmed()
 	if a.GetGranted() && k.registered() {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendPresence(asked, presenceLasts)

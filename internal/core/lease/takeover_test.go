@@ -182,13 +182,15 @@ func TestAVouchEndsWhenTheWitnessIsBack(t *testing.T) {
 	})
 }
 
-func TestTheWitnessConfirmsARulerOnlyOnItsOwnDisks(t *testing.T) {
+func TestTheWitnessDoesNotConfirmARuler(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		restore := c.backUp(pb.West)
 		c.kill(c.region(pb.East)...)
 		c.westTakesOver(7 * time.Second)
 		c.kill(c.region(pb.West)...)
 		c.start(c.region(pb.West)...)
+		c.throughout(20*time.Second, "west waits", c.every(pb.West, fenced))
+		c.vouch(pb.West)
 		c.within(12*time.Second, "west rules again", c.every(pb.West, ripe))
 
 		restore()
@@ -410,12 +412,12 @@ func TestTheWitnessShowsThatThereWasNoTakeover(t *testing.T) {
 		c.resume(c.region(pb.East)...)
 		c.within(3*time.Second, "both regions write", c.undisturbed)
 
-		// So it does to a ruler that restarts.
+		// So it does to a ruler.
 		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
-		c.kill(c.region(pb.West)...)
+		c.pause(c.region(pb.West)...)
 		c.wait(20 * time.Second)
-		c.start(c.region(pb.West)...)
+		c.resume(c.region(pb.West)...)
 		c.within(12*time.Second, "west rules again", c.every(pb.West, ripe))
 	})
 }

@@ -53,10 +53,11 @@ func (s *stream) tend(standing lease.Standing) {
 		s.vouchedFor = 0
 	}
 	due := ruling && uint64(term) > a.Term
-	// With the twin gone, an operator's word or the shard's own takeover stands in for the twin's. The
-	// region's decision does not: disks from before the takeover may lack what the twin has had from them,
-	// and would cut it off. Only a rejoin, which compared the logs, may be overridden without a vouch.
-	compared := !due || a.CatchingUp() && !standing.Elected
+	// A restarted shard may be missing writes, so it normally waits for its twin to confirm it. If the twin is gone, it goes
+	// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
+	// since acknowledged, or sent to the twin, and a later takeover would strand those. The word is a vouch, or, for a
+	// shard that had compared logs with the twin and was rejoining, the order to take over.
+	compared := due && a.CatchingUp() && !standing.Elected
 	alone := twinGone && (standing.Vouched || ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
 	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
 	// serve records that a takeover has outdated, and it goes on waiting if it knows of one.

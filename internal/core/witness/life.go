@@ -1,16 +1,11 @@
 package witness
 
 import (
-	"time"
-
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
-
-// briefAbsence is how long the witness may have heard from neither region, and still confirm a waiting ruler.
-const briefAbsence = time.Duration(lease.Longest)
 
 // life is the rules, and all that the witness knows. It does no I/O.
 type life struct {
@@ -106,7 +101,6 @@ func (l *life) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		}
 		a.Voted = s.voted // no late ask can release it now
 	}
-	a.Confirmed = ask.GetWaiting() && l.confirms(now, r, charter)
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.Reign, a.Active, a.Attempt = l.reign, l.active(), s.attempt
 	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
@@ -142,10 +136,10 @@ func (l *life) read(now machine.Instant, r pb.Region, c *leasepb.Charter) {
 // judge casts the vote if the region asks for it and may have it, and says whether to grant its lease.
 func (l *life) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (granted bool) {
 	s, other, charter := l.side(r), l.side(r.Other()), ask.GetCharter()
-	if !l.heeds(charter) {
+	if !l.active() || l.reign.Outranks(charter.GetReign()) {
 		return false
 	}
-	granted = !l.opposed(now, r)
+	granted = !other.voted && now >= other.lingers && l.reign.Deposed() != r
 	var agreed bool
 	switch ask.GetAccusation() {
 	case leasepb.Accusation_ACCUSATION_NONE:
@@ -160,24 +154,4 @@ func (l *life) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (grante
 		s.voted = true
 	}
 	return granted
-}
-
-// heeds reports whether this life may act for a region with that charter at all.
-func (l *life) heeds(c *leasepb.Charter) bool {
-	return l.active() && c.GetWitness() == l.id && !l.reign.Outranks(c.GetReign())
-}
-
-// opposed reports whether the other region may be writing this one's tenants, or about to.
-func (l *life) opposed(now machine.Instant, r pb.Region) bool {
-	other := l.side(r.Other())
-	return other.voted || now < other.lingers || l.reign.Deposed() == r
-}
-
-// confirms reports whether a waiting ruler may go on without the other region. Its vote shows that its charter is the
-// latest, but nothing shows that of its shards. So a ruler that was away for long enough to have had its disks restored,
-// while the other region was gone too, is left to an operator.
-func (l *life) confirms(now machine.Instant, r pb.Region, c *leasepb.Charter) bool {
-	s, other := l.side(r), l.side(r.Other())
-	holdsVote := c.GetReign().Rules(r) && s.voted && s.attempt == c.GetAttempt()
-	return holdsVote && l.heeds(c) && !other.voted && now.Sub(max(s.asked, other.asked)) < briefAbsence
 }

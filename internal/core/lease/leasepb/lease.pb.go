@@ -804,8 +804,6 @@ type WitnessAnswer struct {
 	// The asker's highest attempt, and whether the witness holds a vote for it. It tells of no vote unless it believes the ask.
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Voted   bool   `protobuf:"varint,8,opt,name=voted,proto3" json:"voted,omitempty"`
-	// The asker is a waiting ruler, and may end its wait.
-	Confirmed bool `protobuf:"varint,12,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Nanoseconds since the other region last asked the witness for a lease. It decides nothing.
 	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// Nanoseconds until every lease that any life of the witness gave the other region is surely over.
@@ -898,13 +896,6 @@ func (x *WitnessAnswer) GetAttempt() uint64 {
 func (x *WitnessAnswer) GetVoted() bool {
 	if x != nil {
 		return x.Voted
-	}
-	return false
-}
-
-func (x *WitnessAnswer) GetConfirmed() bool {
-	if x != nil {
-		return x.Confirmed
 	}
 	return false
 }
@@ -1221,7 +1212,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
-	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xb8\x03\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\x9a\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
@@ -1230,8 +1221,7 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\x04H\x00R\breplaces\x88\x01\x01\x12\x16\n" +
 	"\x06active\x18\x06 \x01(\bR\x06active\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x14\n" +
-	"\x05voted\x18\b \x01(\bR\x05voted\x12\x1c\n" +
-	"\tconfirmed\x18\f \x01(\bR\tconfirmed\x12\x14\n" +
+	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
 	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12 \n" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +

@@ -258,7 +258,6 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Active = m.Active
 	r.Attempt = m.Attempt
 	r.Voted = m.Voted
-	r.Confirmed = m.Confirmed
 	r.Quiet = m.Quiet
 	r.Outstanding = m.Outstanding
 	if rhs := m.Replaces; rhs != nil {
@@ -1087,16 +1086,6 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Confirmed {
-		i--
-		if m.Confirmed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.Outstanding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outstanding))
 		i--
@@ -1749,9 +1738,6 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	}
 	if m.Outstanding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outstanding))
-	}
-	if m.Confirmed {
-		n += 2
 	}
 	if m.OtherBacklog != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OtherBacklog))
@@ -3642,26 +3628,6 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Confirmed = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherBacklog", wireType)
