@@ -33,7 +33,7 @@ func (h *Host) turn() {
 	if h.closed {
 		return
 	}
-	for i := 0; i < len(h.touched); i++ {
+	for i := 0; i < len(h.touched); i++ { //nolint:intrange // collecting one group may touch another
 		h.touched[i].collect()
 	}
 	groups := h.touched
