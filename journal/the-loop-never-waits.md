@@ -44,7 +44,7 @@ Those are pairs of clusters that ran at the same time on one busy machine, since
 
 ## Paying for it
 
-A tenant already rested after a write that read much more than its size suggested. What a write stores now counts too. How many writes it may have under way goes by the size of its
+A tenant already rested after a write that read much more than its size suggested. What a write stores now counts too, and the time that it took to apply goes to the node's one account of time. How many writes it may have under way goes by the size of its
 largest document, so a tenant with small ones is never held for what it cannot do. The bound is for each tenant, so a credential with many tenants of large documents can still slow the shards that they are in.
 
 A tenant could also have any number of dictionaries trained, and each stayed in memory. A node now keeps 128. They stay on the disk, at one for each 128 MiB that was written at most.
@@ -59,4 +59,4 @@ A tenant could also have any number of dictionaries trained, and each stayed in 
 ## Not measured
 
 The case that showed the wait for checkpoints had 4 million keys and a process held to 896 MiB. It was not run again. With a million keys, 4,000 updates a second and the kernel's cache dropped twice a second, the old code did not
-fall behind either. A checkpoint still reads its pages' bases one at a time, so such a load should now be refused in part, where it used to cost the lease.
+fall behind either. (Once every write read what it replaces, that load had a write p99 of 34 ms on the loop and 20 ms on workers, in one run each.) A checkpoint still reads its pages' bases one at a time, so such a load should now be refused in part, where it used to cost the lease.

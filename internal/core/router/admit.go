@@ -2,6 +2,7 @@ package router
 
 import (
 	"tidewell.dev/homeport/internal/core/admission"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/shard"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -45,9 +46,11 @@ func (c *candidate) Admit(pass admission.Pass) {
 	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
+	payer := quota.PayerFor(j.Actor, j.GetRequest()) // A job that is answered meanwhile lets go of its request.
 	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
 	r.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)
+		r.Usage.Charge(payer, result.Took)
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
 	})

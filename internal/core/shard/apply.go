@@ -115,12 +115,15 @@ func (c *change) command(data []byte) {
 	if d := command.Delivery; d != nil {
 		c.deliver(d.Term, d.Offset)
 	}
-	fetched, written := c.fetched, c.written
-	r := c.execute(&command)
-	if c.awaited {
-		r.Term, r.ReadBytes, r.WrittenBytes = ownership.Term(c.account.Term), c.fetched-fetched, c.written-written
-		c.results = append(c.results, result{command.Id, r})
+	if !c.awaited {
+		c.execute(&command)
+		return
 	}
+	began, fetched, written := c.shard.m.Now(), c.fetched, c.written
+	r := c.execute(&command)
+	r.Term, r.Took = ownership.Term(c.account.Term), c.shard.m.Now().Sub(began)
+	r.ReadBytes, r.WrittenBytes = c.fetched-fetched, c.written-written
+	c.results = append(c.results, result{command.Id, r})
 }
 
 func (c *change) execute(command *shardpb.Command) Result {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
@@ -80,6 +81,8 @@ type Result struct {
 	ReadBytes int
 	// WrittenBytes is how much it added to the store, for its records, its entry and its undo.
 	WrittenBytes int
+	// Took is how long applying it took this replica, waits for the disk included.
+	Took time.Duration
 }
 
 // New returns the state machine of a shard's group.
