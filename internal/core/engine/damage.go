@@ -11,6 +11,9 @@ import (
 // invariant of our own, since that is a bug which every replica may share.
 var ErrDamaged = errors.New("damaged data")
 
+// ErrChecksum is the cause of damage that will last: the disk has returned the wrong bytes.
+var ErrChecksum = errors.New("they fail their checksum")
+
 // Checksum identifies a value by its contents. The index holds it apart from the value, so a replica still knows
 // exactly what it has lost, and can tell whether what another offers is that.
 type Checksum struct{ Size, CRC uint32 }
@@ -27,8 +30,10 @@ type Damage struct {
 	// Key has a value that is damaged. It is nil if the damage is to the index, which only Replace can mend.
 	Key      []byte
 	Checksum Checksum
-	File     string
-	Cause    error
+	// Remains are the bytes that failed the checksum, if the disk returned any. Space.Damage leaves them out.
+	Remains []byte
+	File    string
+	Cause   error
 }
 
 func (d *Damage) Error() string   { return fmt.Sprintf("%v: %s: %v", ErrDamaged, d.File, d.Cause) }

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"errors"
 	"iter"
 	"slices"
 
@@ -60,4 +61,45 @@ func ScanPastDamage(r Reader, start, end []byte, visit func(key, value []byte, d
 		}
 		start = append(slices.Clip(damage.Key), 0)
 	}
+}
+
+// Remains reads what is left of a damaged value in its place, unchecked. It is only for finding what to check.
+type Remains struct {
+	Reader
+	// MetDamage says that it has done so, and Unreadable that some read has failed and left nothing.
+	MetDamage, Unreadable bool
+}
+
+// Get implements Reader, as does Scan.
+func (r *Remains) Get(key []byte) ([]byte, error) {
+	value, err := r.Reader.Get(key)
+	if d := r.note(err); d != nil && d.Key != nil && d.Remains != nil {
+		return d.Remains, nil
+	}
+	return value, err
+}
+
+func (r *Remains) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	err := ScanPastDamage(r.Reader, start, end, func(key, value []byte, d *engine.Damage) bool {
+		if d != nil {
+			value = r.note(d).Remains
+		}
+		return visit(key, value)
+	})
+	r.note(err)
+	return err
+}
+
+func (r *Remains) note(err error) *engine.Damage {
+	d, _ := errors.AsType[*engine.Damage](err)
+	if d != nil {
+		r.MetDamage, r.Unreadable = r.MetDamage || d.Remains != nil, r.Unreadable || d.Remains == nil
+	}
+	return d
+}
+
+// Overwritten reports whether a key has changed since it was last saved. It does not block.
+func (s *Space) Overwritten(key []byte) bool {
+	_, decided := s.getUnsaved(committed, key)
+	return decided
 }

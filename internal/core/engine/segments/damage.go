@@ -69,7 +69,7 @@ func (l *damageList) reset() {
 
 // damaged notes that a key's value cannot be read, or a block if the key is nil, and returns an error that says so.
 // A reader of an older version may meet damage in a segment that has since gone, and that is not noted.
-func (v *version) damaged(key []byte, at location, cause error) error {
+func (v *version) damaged(key []byte, at location, remains []byte, cause error) error {
 	s := v.space
 	d := &engine.Damage{Key: bytes.Clone(key), Checksum: at.checksum(), File: s.segmentPath(at.segment), Cause: cause}
 	s.damage.mu.Lock()
@@ -81,7 +81,9 @@ func (v *version) damaged(key []byte, at location, cause error) error {
 	default:
 		s.damage.values[string(key)] = d
 	}
-	return d
+	met := *d
+	met.Remains = remains
+	return &met
 }
 
 // Damage implements engine.Space, as does Repair.

@@ -135,8 +135,8 @@ func (s *space) readManifest(path string) (*version, error) {
 	return v, nil
 }
 
-// load makes the version that is on disk the current one, and reports whether both manifests hold it.
-func (s *space) load() (twice bool) {
+// load makes the version that is on disk the current one. It returns the manifest that does not hold it, if one does not.
+func (s *space) load() (wrong string) {
 	paths := s.manifestPaths()
 	first, firstErr := s.readManifest(paths[0])
 	second, secondErr := s.readManifest(paths[1])
@@ -149,7 +149,7 @@ func (s *space) load() (twice bool) {
 	if v == nil {
 		s.damage.index = &engine.Damage{File: paths[0], Cause: errors.New("neither it nor its mirror can be read")}
 		s.current.Load().unreadable = s.damage.index
-		return false
+		return ""
 	}
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s.lastSegment.Store(number)
@@ -161,7 +161,23 @@ func (s *space) load() (twice bool) {
 	}
 	s.unchecked.Store(s.lastSegment.Load())
 	s.current.Store(v)
-	return first != nil && second != nil && bytes.Equal(first.encode(), second.encode())
+	switch {
+	case first == nil:
+		return paths[0]
+	case second == nil || !bytes.Equal(first.encode(), second.encode()):
+		return paths[1]
+	}
+	return ""
+}
+
+// rewrite makes a manifest hold the current version. If there is no room for that it removes the file, until the next
+// change, since it may name segments that are about to be removed.
+func (s *space) rewrite(manifest string) error {
+	files := s.store.fs
+	if durable.Stage(files, manifest, s.current.Load().encode()) == nil {
+		return durable.Switch(files, manifest)
+	}
+	return errors.Join(s.store.remove([]string{manifest}), durable.SyncFolder(files, s.store.dir))
 }
 
 func (v *version) closeFiles() (err error) {

@@ -69,10 +69,14 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 		return buffer, nil
 	}
 	v.space.damage.suspect(at.segment)
+	var remains []byte
+	if errors.Is(err, engine.ErrChecksum) {
+		remains = slices.Clone(buffer)
+	}
 	if seg.mirrored && readChecked(v.space.mirrorOf(at.segment), at, buffer) == nil {
 		return buffer, nil
 	}
-	return nil, v.damaged(key, at, err)
+	return nil, v.damaged(key, at, remains, err)
 }
 
 func readChecked(from file, at location, buffer []byte) error {
@@ -80,7 +84,7 @@ func readChecked(from file, at location, buffer []byte) error {
 		return fmt.Errorf("reading the %d bytes at %d: %w", at.size, at.offset, err)
 	}
 	if !at.holds(buffer) {
-		return fmt.Errorf("the %d bytes at %d fail their checksum", at.size, at.offset)
+		return fmt.Errorf("the %d bytes at %d: %w", at.size, at.offset, engine.ErrChecksum)
 	}
 	return nil
 }

@@ -68,17 +68,14 @@ func Open(c engine.Config) (engine.Engine, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	uneven := st.load(names)
+	wrong := st.load(names)
 	// The last process may have died just after it renamed a manifest. If that were not made durable before the
 	// segments that only the old one names are removed, a power loss could bring the old one back without them.
 	if err := durable.SyncFolder(c.FS, c.Dir); err != nil {
 		return nil, errors.Join(err, st.Close())
 	}
-	for _, s := range uneven {
-		if err = s.stageManifest(s.current.Load()); err == nil {
-			err = s.switchManifest(s.current.Load())
-		}
-		if err != nil {
+	for _, id := range slices.Sorted(maps.Keys(wrong)) {
+		if err := st.space(id).rewrite(wrong[id]); err != nil {
 			return nil, errors.Join(err, st.Close())
 		}
 	}
@@ -88,19 +85,20 @@ func Open(c engine.Config) (engine.Engine, error) {
 	return st, nil
 }
 
-// load opens every space that has a manifest, and returns those whose two manifests must be made the same again.
-func (st *Store) load(names []string) (uneven []*space) {
+// load opens every space that has a manifest, and returns the manifests that must be written again.
+func (st *Store) load(names []string) map[engine.SpaceID]string {
+	wrong := map[engine.SpaceID]string{}
 	for _, name := range names {
 		var id engine.SpaceID
 		name = strings.TrimSuffix(name, mirrorSuffix)
 		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) || st.spaces[id] != nil {
 			continue
 		}
-		if s := st.space(id); !s.load() && s.current.Load().unreadable == nil {
-			uneven = append(uneven, s)
+		if path := st.space(id).load(); path != "" {
+			wrong[id] = path
 		}
 	}
-	return uneven
+	return wrong
 }
 
 // removeUnnamed removes what a crash left of drafts, and of segments that were about to be deleted. It spares every
