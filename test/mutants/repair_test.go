@@ -19,7 +19,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a snapshot's damage replace a sound value",
-		[]edit{{"replica/tables.go", "g.recall(w.Key, sum); value != nil", "g.recall(w.Key, sum); false"}},
+		[]edit{{"replica/tables.go", "case value != nil:", "case value != nil && false:"}},
 		catcher{"internal/core/replica", "TestASnapshotCarriesDamageAndTakesNothingSoundAway"},
 	},
 	{
@@ -34,7 +34,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: go on from half a batch",
-		[]edit{{"replica/hold.go", "g.keys.Rewind()\n\t\tg.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied", "g.keys.Rewind()"}},
+		[]edit{{"replica/hold.go", "g.keys.Rewind()\n\tg.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied", "g.keys.Rewind()"}},
 		catcher{"internal/core/replica", "TestRandomDamage"},
 	},
 }

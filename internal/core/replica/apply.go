@@ -30,12 +30,15 @@ type applyJob struct {
 	group   *Group
 	batch   keyspace.Batch
 	offered []*raftpb.Entry
+	voids   []void
 
 	// How far it got.
-	applied *replicapb.Applied
-	bytes   int
-	took    time.Duration
-	err     error
+	applied  *replicapb.Applied
+	bytes    int
+	took     time.Duration
+	err      error
+	failedOn proposalID
+	diverged bool // see void.go
 }
 
 // startApplying starts a job for each group that has entries to apply, and may.
@@ -79,7 +82,7 @@ func (g *Group) nextJob() *applyJob {
 		g.applySoon()
 		return nil
 	}
-	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied}
+	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied, voids: g.log.committedVoids()}
 	for _, request := range g.committed {
 		// If Raft was restarted during the last job, it offers that job's entries again.
 		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
@@ -112,6 +115,7 @@ func (j *applyJob) run() {
 	began := m.Now()
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
+		Heeded: j.applied.Heeded,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -133,9 +137,12 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		return yield(Entry{Restart: restart})
 	} else if nonce := branchIn(e); nonce != 0 {
 		return yield(Entry{Branch: nonce})
+	} else if v := voidIn(e); v != nil {
+		return j.pass(v)
 	} else if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
-		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
-			if !yield(Entry{Data: d.bytes()}) {
+		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
+			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+				j.failedOn = p
 				return false
 			}
 		}
@@ -147,7 +154,7 @@ func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
 	g.lastJobTook = j.took
-	if g.erasing || !g.survives(j.err, "applying") {
+	if g.noteFailure(j); g.erasing || !g.survives(j.err, "applying") {
 		return
 	}
 	before := g.roster()

@@ -37,6 +37,7 @@ type doubt struct {
 func (g *Group) suspect() {
 	g.stopRaft()
 	g.comparison = comparison{nonce: g.host.m.Random() | 1, suspectSince: g.host.now, reports: map[string]*replicapb.Report{}}
+	g.firstTime, g.promised = false, position{}
 	g.seededIn, g.shown = 0, 0 // its floor will cover whatever it has shown
 	g.currentUntil.Store(0)
 	g.host.readyUntil.Store(0)
@@ -142,6 +143,10 @@ func (g *Group) found() bool {
 		if r := g.answer(node); r.LastIndex != 0 || !slices.Equal(r.Placement, g.placement) {
 			return false
 		}
+	}
+	if g.abandoned() {
+		g.eraseKeysToo("the group begins again from nothing")
+		return false
 	}
 	g.logger().Debug("founding the group", "voters", g.placement)
 	g.stopRaft() // it may have compared logs with a founder that was then wiped

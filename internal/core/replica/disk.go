@@ -74,9 +74,12 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
-		if c.damage = damage[id]; c.damage != nil {
+		if c.log.head.Abandoned {
+			c.applied = &replicapb.Applied{}
+		} else if c.damage = damage[id]; c.damage != nil {
 			// The store had reached the log's base at least. Taking it for empty would drop the log.
 			c.applied = &replicapb.Applied{Index: c.log.head.BaseIndex, Term: c.log.head.BaseTerm}
+			c.applied.Roster, c.applied.Lineage = c.log.state.GetRoster(), c.log.state.GetLineage()
 		}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)

@@ -22,7 +22,7 @@ import (
 type fragment struct {
 	first uint64
 	slots []slot
-	// entries has them in memory, once the fragment has proved to lie beyond a gap.
+	// entries is nil as the log is replayed. Later it has one for each slot, which is nil if that has not been read.
 	entries []*raftpb.Entry
 }
 
@@ -79,44 +79,77 @@ func (l *raftLog) join() {
 	}
 }
 
-// load reads the entries after applied into memory, so that applying never waits for the disk, and those of the
-// fragments, whose segments may be retired while they wait. It reports whether it could. An entry that cannot be read
-// makes a gap.
-func (l *raftLog) load(applied *replicapb.Applied) (whole bool) {
+// load makes the entries after applied the unapplied ones. It is given those from there or earlier that are no longer in
+// memory, and reports whether none is missing. One that could not be read makes a gap.
+func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool) {
 	if applied.Index < l.head.BaseIndex {
 		l.restartAt(position{applied.Term, applied.Index})
 		return false
 	}
-	unapplied := l.from(applied.Index + 1)
-	pieces := l.read(unapplied)
-	l.recent, l.rosters, l.restarts = nil, nil, nil
+	all := l.from(max(min(older.first, applied.Index+1), l.head.BaseIndex+1))
+	for i, e := range all.entries {
+		if index := all.first + uint64(i); e == nil && older.termAt(index) == all.slots[i].term {
+			all.entries[i] = older.entries[index-older.first]
+		}
+	}
+	before, unapplied := all.split(applied.Index + 1)
+	l.recent, l.rosters, l.restarts, l.voids = nil, nil, nil, nil
+	if pieces := before.readable(); len(pieces) > 0 && pieces[len(pieces)-1].last().index == applied.Index {
+		l.recent = slices.Clone(pieces[len(pieces)-1].entries)
+	}
+	pieces, kept := unapplied.readable(), 0
 	if len(pieces) > 0 && pieces[0].first == unapplied.first {
 		l.remember(pieces[0].entries)
-		pieces = pieces[1:]
+		pieces, kept = pieces[1:], len(pieces[0].slots)
 	}
-	l.slots = l.slots[:len(l.slots)-len(unapplied.slots)+len(l.recent)]
+	l.slots = l.slots[:len(l.slots)-len(unapplied.slots)+kept]
 	l.head.Commit = min(l.head.Commit, l.last().index)
 	for _, f := range l.fragments {
-		pieces = append(pieces, l.read(f)...)
+		pieces = append(pieces, f.readable()...)
 	}
 	l.fragments = pieces
-	return len(l.recent) == len(unapplied.slots)
+	return kept == len(unapplied.slots)
 }
 
-// read returns the stretches of a fragment that can be read.
-func (l *raftLog) read(f *fragment) (pieces []*fragment) {
-	var piece *fragment
-	for i, s := range f.slots {
-		e := l.entryOf(f, f.first+uint64(i))
-		if e == nil {
-			piece = nil
-			continue
+// readAtStart reads what load needs, and the fragments, whose segments may be retired while they wait. It blocks.
+func (l *raftLog) readAtStart(applied uint64) (unapplied *fragment) {
+	unapplied = l.from(applied + 1)
+	l.store.reader().fill(append([]*fragment{unapplied}, l.fragments...)...)
+	return unapplied
+}
+
+// fill reads the entries that some fragments lack, as far as it can, and closes the reader. It blocks.
+func (s *logStore) fill(fragments ...*fragment) {
+	defer func() { _ = s.close() }()
+	for _, f := range fragments {
+		if f.entries == nil {
+			f.entries = make([]*raftpb.Entry, len(f.slots))
 		}
-		if piece == nil {
-			piece = &fragment{first: e.GetIndex()}
+		for i, e := range f.entries {
+			if e == nil {
+				f.entries[i] = s.openAndRead(f.slots[i].at)
+			}
+		}
+	}
+}
+
+// split returns the entries before an index, which is from the first to one past the last, and the rest.
+func (f *fragment) split(index uint64) (before, rest *fragment) {
+	n := index - f.first
+	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n]}, &fragment{index, f.slots[n:], f.entries[n:]}
+}
+
+// readable returns the stretches of a fragment that have been read.
+func (f *fragment) readable() (pieces []*fragment) {
+	for len(f.slots) > 0 {
+		n := slices.Index(f.entries, nil)
+		if n < 0 {
+			return append(pieces, f)
+		}
+		if piece, _ := f.split(f.first + uint64(n)); n > 0 {
 			pieces = append(pieces, piece)
 		}
-		piece.slots, piece.entries = append(piece.slots, s), append(piece.entries, e)
+		_, f = f.split(f.first + uint64(n) + 1)
 	}
 	return pieces
 }
@@ -163,13 +196,15 @@ func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) 
 		if d.bad {
 			return
 		}
-		found, slots = append(found, e), append(slots, slot{term: e.GetTerm()})
+		found, slots = append(found, e), append(slots, slot{e.GetTerm(), location{size: uint32(len(encoded))}})
 	}
 	switch {
 	case len(found) > 0:
 		f.first, f.slots, f.entries = found[0].GetIndex(), append(slots, f.slots...), append(found, f.entries...)
 		g.gapSearch.lacking = nil
-		if g.log.join(); !g.log.hasGap() {
+		g.log.join()
+		g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
+		if !g.log.hasGap() {
 			g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
 		}
 	case reply.Leading: // it has all that was ever committed, and will send that
@@ -183,50 +218,54 @@ func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) 
 func (g *Group) dropFragment() {
 	f := g.log.fragments[0]
 	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
-	g.log.fragments, g.gapSearch.lacking = g.log.fragments[1:], nil
+	g.log.fragments, g.log.abandoned, g.gapSearch.lacking = g.log.fragments[1:], append(g.log.abandoned, f), nil
 }
 
 func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer func(*replicapb.GapReply)) {
-	reply := &replicapb.GapReply{}
-	defer answer(reply)
 	g := h.groups[GroupID(request.Group)]
 	if g == nil || h.closed || g.erasing {
+		answer(&replicapb.GapReply{})
 		return
 	}
-	if reply.Leading = g.status.Leading; !g.holdsMark(request.Mark) && !g.stateless {
-		return // a rival history may have used the same terms
+	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
+	var found []*fragment
+	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
+		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.Commit)
 	}
-	l := g.log
-	for _, f := range append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...) {
+	h.offLoop(func() error {
+		reader.fill(found...)
+		for _, f := range found {
+			for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
+				reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
+			}
+		}
+		return nil
+	}, func(error) { answer(reply) })
+}
+
+// leadingUpTo returns copies of what the log and its fragments have just before an entry and after an index, up to a reply's worth.
+func (l *raftLog) leadingUpTo(next position, after uint64) (found []*fragment) {
+	for _, f := range slices.Concat([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments, l.abandoned) {
 		// Entries of one term are all one leader's, so the one before will also do if it is of that term.
-		if f.termAt(request.Index) != request.Term && f.termAt(request.Index-1) != request.Term {
+		if before := f.termAt(next.index - 1); before == 0 || before != next.term && f.termAt(next.index) != next.term {
 			continue
 		}
-		for i, size := request.Index-1, 0; i >= f.first && i > request.Commit && size < repairBytes; i-- {
-			e := l.entryOf(f, i)
-			if e == nil {
-				break
-			}
-			reply.Entries, size = append(reply.Entries, appendEntry(nil, e)), size+len(e.GetData())
+		first := next.index
+		for size := 0; first > max(f.first, after+1) && size < repairBytes; first-- {
+			size += int(f.slots[first-1-f.first].at.size)
 		}
-		if len(reply.Entries) > 0 {
-			return
-		}
+		f, _ = f.split(next.index)
+		_, f = f.split(first)
+		found = append(found, &fragment{first, slices.Clone(f.slots), slices.Clone(f.entries)})
 	}
+	return found
 }
 
-// entryOf returns an entry of a fragment, or nil if it cannot be read.
-func (l *raftLog) entryOf(f *fragment, index uint64) *raftpb.Entry {
-	if f.entries != nil {
-		return f.entries[index-f.first]
-	}
-	if s := f.slots[index-f.first]; index < l.firstRecent() || index > l.last().index || l.slot(index) != s {
-		return l.store.readEntry(s.at)
-	}
-	return l.recent[index-l.firstRecent()]
-}
-
-// from returns the log's own entries from an index on, as a fragment.
+// from returns a copy of the log from an index on, with the entries that are in memory.
 func (l *raftLog) from(index uint64) *fragment {
-	return &fragment{first: index, slots: l.slots[index-l.head.BaseIndex-1:]}
+	f := &fragment{first: index, slots: slices.Clone(l.slots[index-l.head.BaseIndex-1:])}
+	f.entries = make([]*raftpb.Entry, len(f.slots))
+	n := min(len(f.slots), len(l.recent))
+	copy(f.entries[len(f.slots)-n:], l.recent[len(l.recent)-n:])
+	return f
 }

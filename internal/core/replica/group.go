@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -46,9 +47,10 @@ type Group struct {
 	sorting bool
 
 	holding
-	repair    repair
-	gapSearch gapSearch
-	former    *former
+	heldRoster *replicapb.Roster // what Raft was started with, if the replica was held then
+	promised   position          // see void.go
+	repair     repair
+	gapSearch  gapSearch
 
 	currency
 	comparison
@@ -82,7 +84,7 @@ func (g *Group) Store() *keyspace.Space { return g.keys }
 func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
 func (h *Host) openGroup(c storedCopy) *Group {
-	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied, former: &former{}}
+	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.keys, g.sealed, g.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
 	g.suspect()
 	h.add(g)
@@ -91,8 +93,12 @@ func (h *Host) openGroup(c storedCopy) *Group {
 	if g.stateless = c.damage != nil; g.stateless {
 		g.hold(c.damage)
 	}
-	g.loadLog()
-	g.loaded(g.state.Load())
+	g.loadLog(g.log.readAtStart(g.applied.Index))
+	if g.abandoned() {
+		g.held, g.stateless = errAbandoned, true
+	} else {
+		g.loaded(g.state.Load())
+	}
 	g.meetPeers()
 	return g
 }
@@ -140,7 +146,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			return false
 		}
 		g.withholdUncommitted(m)
-		if len(m.Entries) > 0 && (g.host.syncer.full() || g.log.backlogOver(g.applied.Index, backlogBytes)) {
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.backlogged()) {
 			return false
 		}
 	case raftpb.MsgHeartbeat:
@@ -207,5 +213,5 @@ func (g *Group) wake() {
 
 func (g *Group) term() uint64              { return g.log.head.Term }
 func (g *Group) era() uint64               { return g.log.head.Era.GetNumber() }
-func (g *Group) roster() *replicapb.Roster { return g.applied.Roster }
+func (g *Group) roster() *replicapb.Roster { return cmp.Or(g.heldRoster, g.applied.Roster) }
 func (g *Group) logger() *slog.Logger      { return g.host.m.Log().With("group", g.id) }

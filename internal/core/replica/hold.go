@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
 // Every replica must apply an entry in the same way, so one that cannot read what an entry needs may not guess. It is
@@ -20,7 +21,10 @@ type holding struct {
 	// spoiled says that its keys and its state machine may have half of a batch, or disagree.
 	spoiled   bool
 	rewinding bool
-	// stateless says that not even its applied index could be read, so only a snapshot can mend it.
+	// failedOn is the proposal that it could not apply, if that is why. firstTime says that it has never applied that one.
+	failedOn  proposalID
+	firstTime bool
+	// stateless says that its state is of no use, so only a snapshot can mend it: its applied index cannot be read, or see void.go and erase.go.
 	stateless bool
 	// shown is the most that it had applied. It is not ready before it is there again, so that no read goes back in time.
 	shown uint64
@@ -54,38 +58,76 @@ func (g *Group) serving() bool { return g.held == nil && !g.spoiled && g.applied
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.
 func (g *Group) wantsSnapshot() bool { return g.held != nil && g.repair.source != "" }
 
-// resume lets a held replica go on if the damage that held it is no longer among that which is left.
+func (g *Group) excused() bool {
+	return g.held != nil && findVoid(g.log.committedVoids(), g.failedOn) >= 0
+}
+
+// backlogged reports whether the replica has so much to apply that it should take no more entries. One that is held
+// takes all that its leader can have proposed if that is held too, since a void would come after those.
+func (g *Group) backlogged() bool {
+	if g.held != nil {
+		return g.log.backlogOver(max(g.applied.Index, g.shown, g.failedOn.index), 2*unappliedBytes)
+	}
+	return g.log.backlogOver(g.applied.Index, backlogBytes)
+}
+
+// resume lets a held replica go on if the damage that held it is no longer among that which is left, or if the proposal
+// that needed it is void.
 func (g *Group) resume(left []*engine.Damage) bool {
 	cause, _ := errors.AsType[*engine.Damage](g.held)
-	if cause == nil || g.spoiled || g.stateless || slices.ContainsFunc(left, sameKey(cause)) {
+	if cause == nil || g.spoiled || g.stateless || g.boundByPromise() || slices.ContainsFunc(left, sameKey(cause)) && !g.excused() {
 		return false
 	}
 	g.logger().Info("the replica goes on from its last checkpoint", "index", g.sealed.applied.Index)
-	g.held, g.spoiled = nil, true
+	g.holding = holding{spoiled: true, shown: g.shown}
 	g.rewind()
 	return true
+}
+
+// unread reports whether the replica is stateless because its applied index could not be read.
+func (g *Group) unread() bool {
+	return g.stateless && !g.abandoned() && !errors.Is(g.held, errDiverged)
+}
+
+// reopen starts over from an applied index that could not be read at the start, and now can.
+func (g *Group) reopen(applied *replicapb.Applied) {
+	g.logger().Info("the replica's state can be read again", "index", applied.Index)
+	if !g.log.holds(position{applied.Term, applied.Index}) {
+		g.distrustLog()
+	}
+	g.applied, g.sealed.applied, g.saved, g.holding = applied, applied, applied.Index, holding{spoiled: true}
+	g.log.alignWith(applied)
+	g.rewind()
 }
 
 // rewind puts the keys, the state machine and Raft back to the last checkpoint, as a restart would.
 func (g *Group) rewind() {
 	g.rewinding = true
 	g.whenIdle(func() {
-		if g.erasing || g.installing {
-			return
-		}
-		g.stopRaft()
-		g.keys.Rewind()
-		g.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied
-		if g.loadLog(); g.compared {
-			g.startRaft()
-		}
-		g.publish()
-		g.occupy(g.host.m.Go, g.state.Load, g.loaded)
+		// It reads from the last checkpoint that is durable, so that retire.go can carry all after that forward.
+		older, reader := g.log.from(max(g.saved, g.log.head.BaseIndex)+1), g.host.logs.reader()
+		g.occupy(g.host.m.Go, func() error { reader.fill(older); return nil }, func(error) {
+			g.whenIdle(func() { g.rewindWith(older) })
+		})
 	})
 }
 
-func (g *Group) loadLog() {
-	if !g.log.load(g.applied) {
+func (g *Group) rewindWith(older *fragment) {
+	if g.erasing || g.installing || !g.rewinding {
+		return
+	}
+	g.stopRaft()
+	g.keys.Rewind()
+	g.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied
+	if g.loadLog(older); g.compared {
+		g.startRaft()
+	}
+	g.publish()
+	g.occupy(g.host.m.Go, g.state.Load, g.loaded)
+}
+
+func (g *Group) loadLog(older *fragment) {
+	if !g.log.load(g.applied, older) {
 		g.logger().Error("the log is damaged; other replicas will supply what cannot be read")
 		g.distrustLog()
 	}
@@ -95,6 +137,9 @@ func (g *Group) loadLog() {
 func (g *Group) loaded(err error) {
 	if g.survives(err, "loading") {
 		g.state.Loaded()
+	} else if g.node != nil {
+		g.stopRaft()
+		g.startRaft() // as one that is held
 	}
 	g.spoiled, g.rewinding = false, false
 	g.publish()

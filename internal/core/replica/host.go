@@ -35,7 +35,7 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer
-	// Recall, if set, yields values of a shard that another replica may hold under a key that is not the same here. See repair.go.
+	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
 	Watermark []byte
@@ -169,6 +169,8 @@ type CopyReport struct {
 	// Damaged counts the values that cannot be read, and one for a damaged index. Held says that they stop it applying.
 	Damaged int
 	Held    bool
+	// Lost are the values that no replica within reach has supplied.
+	Lost []*engine.Damage
 }
 
 // Copies describes this node's copies, in order of ID.
@@ -180,7 +182,7 @@ func (h *Host) Copies() []CopyReport {
 			voters := slices.Clone(roster.GetVoters())
 			reports = append(reports, CopyReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled(),
-				Damaged: g.repair.damaged, Held: g.held != nil,
+				Damaged: g.repair.damaged, Held: g.held != nil && !g.abandoned(), Lost: g.LostValues(),
 			})
 		}
 	}
@@ -200,9 +202,6 @@ func (h *Host) Close() error {
 	for _, p := range h.peerList {
 		p.flush()
 		p.pulse()
-	}
-	for _, g := range h.sorted {
-		g.former.close()
 	}
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])

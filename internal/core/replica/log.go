@@ -28,6 +28,11 @@ type raftLog struct {
 	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
 	rosters  []*replicapb.Roster // in entries that are not applied
 	restarts []restartMark       // likewise
+	voids    []void              // likewise
+	// state is what the log had of the applied state when it was opened. See saveHeadWith.
+	state *replicapb.Applied
+	// abandoned are fragments that could not be joined. Other replicas may need them, until this one has caught up.
+	abandoned []*fragment
 	// fragments lie beyond a gap. See gap.go.
 	fragments []*fragment
 	// unreadable is the last entry that Raft has failed to read. A follower that needs it is sent a snapshot.
@@ -73,6 +78,8 @@ func (l *raftLog) remember(entries []*raftpb.Entry) {
 			l.rosters = append(l.rosters, r)
 		} else if r := restartIn(e); r != nil && r.Lossy {
 			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
+		} else if v := voidIn(e); v != nil {
+			l.voids = append(l.voids, *v)
 		}
 	}
 }
@@ -87,6 +94,7 @@ func (l *raftLog) cut(index uint64) {
 	l.slots = l.slots[:keep]
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
 	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index >= index })
+	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
 }
 
 // release lets go of the memory of the entries up to applied that can be read back.
@@ -96,6 +104,7 @@ func (l *raftLog) release(applied uint64) {
 	}
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
 	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
+	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index <= applied })
 }
 
 // backlogOver reports whether the committed entries after applied hold more than so many bytes.
@@ -149,6 +158,14 @@ func (l *raftLog) adoptTerm(term uint64) {
 }
 
 func (l *raftLog) saveHead() { l.store.writeHead(l) }
+
+// saveHeadWith also saves which members and which history the log belongs to. That is in the store, but a replica
+// that could not read it there would be taken for a stranger, and its log erased.
+func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
+	l.head.State = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage}
+	l.saveHead()
+	l.head.State = nil
+}
 
 // erase removes the log from the disk.
 func (l *raftLog) erase() {

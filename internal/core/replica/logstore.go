@@ -42,7 +42,7 @@ type logStore struct {
 	retired  []*segment // to become spares after the next sync
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
-	gapped   bool       // it was damaged then
+	lastGap  uint32     // the last segment in which a gap was found then, or zero
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
 
@@ -170,6 +170,10 @@ func (s *logStore) readEntry(at location) *raftpb.Entry {
 // seal returns the work that makes all that has been appended durable, and what to do on the loop
 // afterwards. Only one may be under way.
 func (s *logStore) seal() (work func() error, done func()) {
+	keep := spareSegments
+	if len(s.retired) > 0 && s.retired[0].number <= s.lastGap {
+		keep = 0 // a damaged file is neither used nor read again
+	}
 	writes, retired, last := s.waiting, s.retired, s.segments[len(s.segments)-1]
 	end := location{segment: last.number, offset: last.size}
 	s.waiting, s.retired = nil, nil
@@ -180,7 +184,7 @@ func (s *logStore) seal() (work func() error, done func()) {
 				return err
 			}
 		}
-		return s.keepAsSpares(retired)
+		return s.keepAsSpares(retired, keep)
 	}, func() { s.written = end }
 }
 
@@ -215,9 +219,9 @@ func (s *logStore) create(number uint32) (file vfs.File, length int64, err error
 }
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
-func (s *logStore) keepAsSpares(retired []*segment) error {
+func (s *logStore) keepAsSpares(retired []*segment, most int) error {
 	s.spares = append(s.spares, retired...)
-	for ; len(s.spares) > spareSegments; s.spares = s.spares[1:] {
+	for ; len(s.spares) > most; s.spares = s.spares[1:] {
 		oldest := s.spares[0]
 		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
 			return err

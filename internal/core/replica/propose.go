@@ -26,6 +26,7 @@ const (
 	kindProposals = 1 // each as a length and its bytes
 	kindRestart   = 2 // flagWhole and flagLossy, and the nonce
 	kindBranch    = 3 // a nonce
+	kindVoid      = 4 // the index and the place of a proposal
 )
 
 // Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state

@@ -22,12 +22,19 @@ const (
 
 // startRaft has the copy take part in Raft, from what its log and state say.
 func (g *Group) startRaft() {
-	g.log.saveHead()
+	g.log.saveHeadWith(g.applied)
 	g.wrote = g.host.syncer.request()
+	// A replica that is held may have the best log, and then only it can be elected. Raft would not let it stand with a change
+	// of members unapplied, so it is told that all are. It is started afresh before anything is applied.
+	applied := g.applied.Index
+	if g.heldRoster = nil; g.held != nil {
+		applied = g.log.head.Commit
+		g.heldRoster, _ = g.committedRoster()
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      raftID(g.host.name),
 		Storage: raftStorage{g.log, g, g.roster()},
-		Applied: g.applied.Index,
+		Applied: applied,
 		Logger:  raftLogger{},
 
 		// Only leaders are ticked, and only to send a heartbeat. So a follower that knows a leader

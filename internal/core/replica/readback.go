@@ -86,18 +86,23 @@ func (s *logStore) reader() *logStore {
 func (s *logStore) readAll(places []location) (entries []*raftpb.Entry) {
 	defer func() { _ = s.close() }()
 	for _, at := range places {
-		if seg := s.segments[at.segment-s.segments[0].number]; seg.file == nil {
-			file, err := s.fs.Open(s.path(at.segment))
-			if err != nil {
-				return entries
-			}
-			seg.file = file
-		}
-		e := s.readEntry(at)
+		e := s.openAndRead(at)
 		if e == nil {
 			return entries
 		}
 		entries = append(entries, e)
 	}
 	return entries
+}
+
+// openAndRead returns nil if the entry cannot be read.
+func (s *logStore) openAndRead(at location) *raftpb.Entry {
+	if seg := s.segments[at.segment-s.segments[0].number]; seg.file == nil {
+		file, err := s.fs.Open(s.path(at.segment))
+		if err != nil {
+			return nil
+		}
+		seg.file = file
+	}
+	return s.readEntry(at)
 }

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -22,7 +24,8 @@ import (
 //     its copies, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
 //
-// A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself.
+// A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
+// write that needs it is refused, or if it is in the log already, made void (void.go).
 
 const (
 	// A request names so many values at most, and stops at so many bytes of them.
@@ -33,13 +36,16 @@ const (
 	longestRepairPause = 4 * second
 	// replaceAfter is how long a replica that can still apply waits for values before it takes a snapshot.
 	replaceAfter = 30 * second
+	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails
+	// its checksum on every replica of the region. A disk that refuses reads, or a node that is down, may be back by then.
+	writeOffAfter = 60 * second
 )
 
 // repair is how far a replica has come with its damage.
 type repair struct {
 	damaged int // values, and one for the index
 	// lost has the values that every replica within reach was asked for in vain, by key.
-	lost map[string]engine.Checksum
+	lost map[string]lostValue
 	// source is a node of this region whose snapshot would get the replica further, as of the last round.
 	source string
 
@@ -49,19 +55,43 @@ type repair struct {
 	stuckSince ticks
 }
 
-// repairRound asks one replica after another for some damaged values, until it has them all.
-type repairRound struct {
-	group   *Group
-	damage  []*engine.Damage
-	values  [][]byte // nil while missing
-	local   []string
-	remote  []machine.Peer
-	replies map[string]*replicapb.RepairReply // from this region
+type lostValue struct {
+	*engine.Damage
+	writtenOffAt ticks
 }
 
-// Unrepairable reports whether every replica within reach has been asked for a value in vain.
-func (g *Group) Unrepairable(d *engine.Damage) bool {
-	return g.repair.lost[string(d.Key)] == d.Checksum
+// repairRound asks one replica after another for some damaged values, until it has them all.
+type repairRound struct {
+	group        *Group
+	damage       []*engine.Damage
+	values       [][]byte   // nil while missing
+	remains      [][][]byte // see remains.go
+	localRemains []int      // how many of those came from this region
+	voidAt       position
+	local        []string
+	remote       []machine.Peer
+	replies      map[string]*replicapb.RepairReply // from this region
+}
+
+// HasLostValues reports whether every replica within reach has been asked in vain for some value.
+func (g *Group) HasLostValues() bool { return len(g.repair.lost) > 0 }
+
+// LostValue returns the damage to a key's value if that is one of them, and whether it is no longer worth waiting for.
+func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
+	if lost, known := g.repair.lost[string(key)]; known && !g.keys.Overwritten(key) {
+		return lost.Damage, g.host.now >= lost.writtenOffAt
+	}
+	return nil, false
+}
+
+// LostValues lists them in order.
+func (g *Group) LostValues() (lost []*engine.Damage) {
+	for _, key := range slices.Sorted(maps.Keys(g.repair.lost)) {
+		if d, _ := g.LostValue([]byte(key)); d != nil {
+			lost = append(lost, d)
+		}
+	}
+	return lost
 }
 
 // tendRepair runs once a tick.
@@ -73,11 +103,17 @@ func (g *Group) tendRepair() {
 	if g.spoiled && !g.rewinding {
 		g.rewind()
 	}
+	if g.excused() {
+		g.resume(nil)
+	}
 	// While there is damage, listing it costs too much for every tick.
-	if r.busy || h.now < r.at && (r.damaged > repairValues || len(g.keys.Damage()) <= r.damaged) {
+	if r.busy || h.now < r.at && (r.damaged > repairValues || g.abandoned() || len(g.keys.Damage()) <= r.damaged) {
 		return
 	}
-	known := g.keys.Damage()
+	var known []*engine.Damage
+	if !g.abandoned() {
+		known = g.keys.Damage()
+	}
 	if len(known) > r.damaged {
 		g.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged", len(known), "first", known[0])
 		r.pause = 0
@@ -85,7 +121,7 @@ func (g *Group) tendRepair() {
 	if r.damaged = len(known); len(known) == 0 && g.held == nil {
 		*r = repair{}
 		if g.status.Ready {
-			g.former.close()
+			g.log.abandoned = nil
 		}
 		return
 	}
@@ -97,7 +133,8 @@ func (g *Group) tendRepair() {
 	if h.config.RemoteReplicas != nil && g.id != DirectoryGroup {
 		round.remote = h.config.RemoteReplicas(uint32(g.id))
 	}
-	r.busy = true
+	round.remains, round.voidAt = make([][][]byte, len(round.damage)), g.nextEntry()
+	round.localRemains, r.busy = make([]int, len(round.damage)), true
 	round.ask()
 }
 
@@ -158,6 +195,9 @@ func (round *repairRound) ask() {
 		round.save()
 		return
 	}
+	if at := round.voidAt; node != "" && at != (position{}) {
+		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.voidable().encode(), at.term, at.index
+	}
 	h.repairs.Ask(to, request, h.m.Now().Add(repairWait), func(reply *replicapb.RepairReply) {
 		if h.closed {
 			return
@@ -166,8 +206,13 @@ func (round *repairRound) ask() {
 			round.replies[node] = reply
 		}
 		for i, value := range reply.GetValues()[:min(len(reply.GetValues()), len(missing))] {
-			if len(value) > 0 {
-				round.values[missing[i]] = value
+			if at, sum := missing[i], round.damage[missing[i]].Checksum; engine.ChecksumOf(value) == sum {
+				round.values[at] = value
+			} else if len(value) == int(sum.Size) {
+				round.remains[at] = append(round.remains[at], value)
+				if node != "" {
+					round.localRemains[at]++
+				}
 			}
 		}
 		round.ask()
@@ -177,14 +222,34 @@ func (round *repairRound) ask() {
 func (round *repairRound) save() {
 	g := round.group
 	var left []*engine.Damage
+	var stored *replicapb.Applied
+	unread := g.unread()
 	g.host.offLoop(func() error {
-		defer func() { left = g.keys.Damage() }()
+		defer func() {
+			if unread {
+				stored, _ = readApplied(g.id, g.host.store.Engine().Space(g.id.space())) // the disk may have recovered
+			}
+			left = g.keys.Damage()
+		}()
+		for i, d := range round.damage {
+			if round.values[i] == nil && len(round.remains[i]) > 0 {
+				if own := g.remains(d.Key, d.Checksum); own != nil {
+					round.remains[i] = append(round.remains[i], own)
+				}
+				round.values[i] = combine(round.remains[i], d.Checksum)
+			}
+		}
 		return g.keys.Repair(round.damage, round.values)
 	}, func(err error) {
 		switch g.repair.busy = false; {
 		case err != nil && !noRoom(err) && !isDamage(err):
 			g.host.must(err, "repairing a replica")
-		case !g.erasing && !g.installing:
+		case g.erasing || g.installing:
+		case stored != nil && g.unread() && !g.spoiled:
+			g.reopen(stored)
+		case g.abandoned():
+			round.finish(nil)
+		default:
 			round.finish(left)
 		}
 	})
@@ -194,14 +259,21 @@ func (round *repairRound) save() {
 func (round *repairRound) finish(left []*engine.Damage) {
 	g := round.group
 	h, r := g.host, &g.repair
-	lost, repaired := map[string]engine.Checksum{}, len(round.damage)
+	lost, repaired := map[string]lostValue{}, len(round.damage)
 	for _, d := range left {
 		i := slices.IndexFunc(round.damage, sameKey(d))
 		if i >= 0 {
 			repaired--
 		}
-		if i >= 0 && round.values[i] == nil && len(round.replies) > 0 || g.Unrepairable(d) {
-			lost[string(d.Key)] = d.Checksum
+		was, known := r.lost[string(d.Key)]
+		if known = known && was.Checksum == d.Checksum; !known {
+			was = lostValue{d, h.now + writeOffAfter}
+		}
+		if i >= 0 && round.localRemains[i] >= len(g.fellows()) && errors.Is(d, engine.ErrChecksum) {
+			was.writtenOffAt = 0
+		}
+		if known || i >= 0 && round.values[i] == nil && len(round.replies) > 0 {
+			lost[string(d.Key)] = was
 		}
 	}
 	r.lost, r.damaged, r.pause = lost, len(left), min(2*r.pause+1, longestRepairPause)
@@ -216,7 +288,8 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	if g.resume(left) || g.spoiled || len(left) == 0 && g.held == nil {
 		return
 	}
-	if r.source = round.chooseSource(g.stateless || left[0].Key == nil); r.source != "" && g.held == nil {
+	round.proposeVoid()
+	if r.source = round.chooseSource(g.stateless || len(left) > 0 && left[0].Key == nil); r.source != "" && g.held == nil {
 		g.hold(left[0])
 	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
 		h.save(g) // the value may have been overwritten since the last checkpoint
@@ -225,7 +298,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 
 // chooseSource returns a node whose snapshot the replica should take, or "".
 //
-// A replica that is held has nothing to lose, and takes any that is further on. Each such snapshot moves it forward, so
+// A replica that is held has nothing to lose, and takes any that would get it past where it is held. Each such snapshot moves it forward, so
 // three that are held on the same value come to rest. One that still serves stops only if all the others can stand in.
 func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
 	g := round.group
@@ -235,7 +308,8 @@ func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
 		case g.held == nil && (!due || !reply.GetReady()):
 			return ""
 		case reply == nil || reply.IndexDamaged:
-		case g.held != nil && reply.AppliedIndex > g.applied.Index, reply.Ready && (indexDamaged || !reply.Damaged):
+		case g.held != nil && reply.AppliedIndex >= max(g.applied.Index+1, g.failedOn.index),
+			reply.Ready && g.failedOn.index == 0 && (indexDamaged || !reply.Damaged):
 			if reply.AppliedIndex >= round.replies[source].GetAppliedIndex() {
 				source = node
 			}
@@ -252,9 +326,17 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 		return
 	}
 	reply := &replicapb.RepairReply{AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless}
+	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
+		g.promise(position{request.VoidTerm, request.VoidIndex})
+		reply.Voidable, reply.Life = request.Voidable, h.m.Self().Life
+	}
 	h.offLoop(func() error {
 		for _, w := range request.Values {
-			reply.Values = append(reply.Values, g.recall(w.Key, checksumOf(w)))
+			value := g.recall(w.Key, checksumOf(w))
+			if value == nil {
+				value = g.remains(w.Key, checksumOf(w))
+			}
+			reply.Values = append(reply.Values, value)
 		}
 		known := g.keys.Damage()
 		reply.Damaged, reply.IndexDamaged = len(known) > 0, reply.IndexDamaged || len(known) > 0 && known[0].Key == nil
@@ -269,28 +351,26 @@ func (g *Group) recall(key []byte, sum engine.Checksum) []byte {
 			return value
 		}
 	}
-	value := g.recallFrom(g.keys, key, sum)
-	g.former.read(func(keys keyspace.Reader) {
-		if value == nil {
-			value = g.recallFrom(keys, key, sum)
-		}
-	})
-	return value
+	return g.recallFrom(g.keys, key, sum)
 }
 
 func (g *Group) recallFrom(keys keyspace.Reader, key []byte, sum engine.Checksum) []byte {
-	if value, _ := keys.Get(key); engine.ChecksumOf(value) == sum { // what cannot be read is not had
-		return value
-	}
-	if elsewhere := g.host.config.Recall; elsewhere != nil && g.id != DirectoryGroup {
-		for value := range elsewhere(g.id, keys, key, int(sum.Size)) {
-			if engine.ChecksumOf(value) == sum {
-				return value
-			}
+	for value := range g.candidatesFor(keys, key, sum) {
+		if engine.ChecksumOf(value) == sum {
+			return value
 		}
 	}
 	return nil
 }
 
-// Repaired counts the damaged values and indexes that this process has got rid of without a snapshot.
+// candidatesFor yields what another replica may have under a key, with nil for what cannot be read.
+func (g *Group) candidatesFor(keys keyspace.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
+	if recall := g.host.config.Recall; recall != nil && g.id != DirectoryGroup {
+		return recall(g.id, keys, key, int(sum.Size))
+	}
+	value, _ := keys.Get(key)
+	return slices.Values([][]byte{value})
+}
+
+// Repaired counts the damaged values that this process has got rid of without a snapshot.
 func (h *Host) Repaired() uint64 { return h.repaired }

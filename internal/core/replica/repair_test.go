@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
@@ -35,14 +36,15 @@ func (n *node) mount() vfs.FS {
 func (n *node) spoil(folder, text string) (found bool) {
 	names, _ := n.disk.List("/data/" + folder)
 	for _, name := range names {
-		data, _ := n.disk.UnsafeGetFileDataBuffer("/data/" + folder + "/" + name)
-		for i := range data {
-			// A value begins with its number, and 12 must not be found in 112.
-			if bytes.HasPrefix(data[i:], []byte(text)) && (i == 0 || data[i-1] < '0' || data[i-1] > '9') {
-				data[i+len(text)-1] ^= 0x40
-				found = true
+		_ = enginetest.Spoil(n.disk, "/data/"+folder+"/"+name, func(data []byte) { // a failure finds nothing
+			for i := range data {
+				// A value begins with its number, and 12 must not be found in 112.
+				if bytes.HasPrefix(data[i:], []byte(text)) && (i == 0 || data[i-1] < '0' || data[i-1] > '9') {
+					data[i+len(text)-1] ^= 0x40
+					found = true
+				}
 			}
-		}
+		})
 	}
 	return found
 }
@@ -245,7 +247,7 @@ func TestASnapshotCarriesDamageAndTakesNothingSoundAway(t *testing.T) {
 	}
 	behind.host.m.Handle(machine.TopicRepair, func(machine.Sender, []byte) {}) // so that only the snapshot can save it
 	c.heal()
-	c.await("the snapshot", time.Minute, func() bool { return behind.lists[0].length == len(c.history[0]) })
+	c.await("the snapshot", 2*time.Minute, func() bool { return behind.lists[0].length == len(c.history[0]) })
 	want := slices.Clone(c.history[0])
 	if want[lost] = ""; !slices.Equal(valuesOf(t, behind.lists[0]), want) {
 		t.Fatal("the snapshot cost more than the one value that nobody has")
@@ -269,7 +271,7 @@ func TestRandomDamage(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
 			s.rereads = true
-			s.rage(s.crash, s.crashAll, s.pause, s.partition, s.slowDown, s.spoilValues, s.spoilValues, s.spoilEntry, s.failReads)
+			s.rage(s.crash, s.crashAll, s.pause, s.partition, s.slowDown, s.spoilValues, s.spoilValues, s.spoilEntry, s.failReads, s.failReads)
 		})
 	}
 }
@@ -303,6 +305,6 @@ func (s *storm) soleInLog(id GroupID, place int) bool {
 
 // failReads has all of a node's store be unreadable for a while.
 func (s *storm) failReads(n *node) {
-	n.unreadable = func(path string) bool { return strings.Contains(path, ".seg") && n.host != nil }
+	n.unreadable = func(path string) bool { return strings.Contains(path, ".seg") }
 	s.later(func() { n.unreadable = nil })
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,7 +34,8 @@ type replay struct {
 
 // replayed is what the log has of one group. The oldest segment may begin in the middle of it, before any head.
 type replayed struct {
-	head *replicapb.Head
+	head  *replicapb.Head
+	state *replicapb.Applied // from the last head that had it
 	// fragments are oldest first. There is only one unless the log has a gap.
 	fragments []*fragment
 	// gaps is how many the replay had passed when the last fragment began.
@@ -62,7 +64,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	if len(s.segments) > 0 {
 		last = s.segments[len(s.segments)-1]
 	}
-	if s.gapped = r.gaps > 0; !s.gapped {
+	if r.gaps == 0 {
 		s.replayed = location{segment: last.number, offset: last.size}
 	}
 	s.written = location{segment: s.startSegment(last).number}
@@ -76,8 +78,8 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 
 func (p *replayed) log(id GroupID, s *logStore) *raftLog {
 	l := newRaftLog(id, s)
-	l.head = p.head
-	if s.gapped {
+	l.head, l.state = p.head, p.state
+	if s.lastGap != 0 {
 		l.head.Commit, l.head.CaughtUp = max(l.head.BaseIndex, p.commit), false
 		l.fragments = slices.DeleteFunc(p.fragments, func(f *fragment) bool { return len(f.slots) == 0 })
 		l.join()
@@ -177,7 +179,7 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 var errSenseless = errors.New("a record of the log passes its checksum and makes no sense")
 
 func (r *replay) noteGap(seg *segment) {
-	r.gaps++
+	r.gaps, r.store.lastGap = r.gaps+1, seg.number
 	r.logger.Error("the log is damaged; reading on past the damage", "file", r.store.path(seg.number), "offset", seg.size)
 }
 
@@ -243,7 +245,8 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 		p.place(d.number(), slot{term: d.number(), at: at}, r.gaps)
 	case recordHead:
 		p.head = &replicapb.Head{}
-		if d.require(p.head.UnmarshalVT(d.rest) == nil); r.gaps == 0 {
+		d.require(p.head.UnmarshalVT(d.rest) == nil)
+		if p.state, p.head.State = cmp.Or(p.head.State, p.state), nil; r.gaps == 0 {
 			p.commit = p.head.Commit
 			for _, f := range p.fragments {
 				for ; len(f.slots) > 0 && f.first <= p.head.BaseIndex; f.first++ {

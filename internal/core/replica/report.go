@@ -13,9 +13,6 @@ func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
 	roster, pending := g.committedRoster()
 	lineage, pendingLineage := g.lineage()
-	if g.stateless {
-		lineage, pendingLineage = nil, nil // its log has only the end of it, for which no other copy may be erased
-	}
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,

@@ -18,6 +18,11 @@ func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/
 func (h *Host) retireSegments() {
 	usual := h.logs.usualBytes()
 	surplus, due := h.logs.surplus(usual)
+	// A gap would keep every later start from proving that the disk is current. Other nodes may need the entries around
+	// it for their own gaps, until they have compared logs.
+	if gap := h.logs.lastGap; gap >= h.logs.segments[0].number && h.watermark.armed() {
+		surplus, due = max(surplus, gap), true
+	}
 	if !due || h.retiring {
 		return
 	}
@@ -43,12 +48,16 @@ func (h *Host) retireSegments() {
 
 	h.awaitSaved(h.sorted, func() {
 		h.retiring = false
+		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.needsOldEntries(through) }) {
+			return
+		}
 		for _, g := range h.sorted {
 			if !g.erasing && !g.installing {
 				g.log.carryForward(through, g.saved) // there is nothing to carry unless damage has stopped the checkpoint
 			}
 			if !g.erasing {
 				g.log.truncateThrough(through)
+				g.log.saveHeadWith(g.applied) // in any case, since the latest head may lie there too
 			}
 		}
 		h.logs.retire(through)
@@ -90,24 +99,20 @@ func (s *logStore) retire(through uint32) {
 	s.segments = s.segments[n:]
 }
 
+// needsOldEntries reports whether damage has stopped a checkpoint, and the replica has yet to read back the entries that
+// it was to save. Once it has, they can be carried forward.
+func (g *Group) needsOldEntries(through uint32) bool {
+	return !g.erasing && !g.installing && g.log.lastIn(through) > g.saved && g.log.firstRecent() > g.saved+1 && (g.held == nil || g.spoiled)
+}
+
 // carryForward writes the entries after an index again, if any lies in a segment that is to go.
 func (l *raftLog) carryForward(through uint32, after uint64) {
-	kept := l.from(max(after, l.head.BaseIndex) + 1)
-	if !slices.ContainsFunc(kept.slots, func(s slot) bool { return s.at.segment <= through }) {
+	kept := l.slots[max(after, l.firstRecent()-1)-l.head.BaseIndex:]
+	if !slices.ContainsFunc(kept, func(s slot) bool { return s.at.segment <= through }) {
 		return
 	}
-	pieces := l.read(kept)
-	if len(pieces) == 0 {
-		return
-	}
-	// Only applied entries can be unreadable. If one is, it and those before it go, and only a snapshot can stand for them.
-	if last := pieces[len(pieces)-1]; last.last() == l.last() {
-		for i, e := range last.entries {
-			l.slots[last.first-l.head.BaseIndex-1+uint64(i)].at = l.store.writeEntry(l.id, e)
-		}
-		if len(last.entries) > len(l.recent) {
-			l.recent = last.entries // they cannot be read back until they are written
-		}
+	for i, e := range l.recent[len(l.recent)-len(kept):] {
+		kept[i].at = l.store.writeEntry(l.id, e)
 	}
 }
 
@@ -121,13 +126,11 @@ func (l *raftLog) lastIn(through uint32) uint64 {
 	return l.head.BaseIndex
 }
 
-// truncateThrough drops the entries up to that one. It writes the head in any case, since the latest
-// may lie there too.
+// truncateThrough drops the entries up to that one.
 func (l *raftLog) truncateThrough(through uint32) {
 	if last := l.lastIn(through); last > l.head.BaseIndex {
 		kept := slices.Clone(l.slots[last-l.head.BaseIndex:])
 		l.head.BaseIndex, l.head.BaseTerm, l.slots = last, l.slot(last).term, kept
 		l.recent = l.recent[max(0, len(l.recent)-len(l.slots)):]
 	}
-	l.saveHead()
 }

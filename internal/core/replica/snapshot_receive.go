@@ -22,7 +22,9 @@ type incoming struct {
 	chunks   uint64
 	bytes    int64 // of the chunks so far
 	deadline ticks
-	writing  bool // off the loop
+	// replacesNothing says that the replica was empty when the transfer began.
+	replacesNothing bool
+	writing         bool // off the loop
 }
 
 func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
@@ -88,7 +90,7 @@ func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 			verdict = replicapb.Reply_REFUSED
 		} else {
 			h.receiving++
-			g.incoming = &incoming{id: id, from: from, offer: offer, deadline: h.now + transferTimeout}
+			g.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: g.log.last().index == 0 && !g.stateless, deadline: h.now + transferTimeout}
 			if !rehearse {
 				g.incoming.builder = g.keys.NewBuilder()
 			}
@@ -170,10 +172,11 @@ func (g *Group) installed(in *incoming, loadErr error) {
 	g.installing, g.holding, g.repair.source = false, holding{shown: max(g.shown, g.applied.Index), spoiled: true}, ""
 	g.applied, g.sealed, g.saved = in.offer.Applied, checkpoint{in.offer.Applied, g.host.now}, in.offer.Applied.Index
 	at := position{g.applied.Term, g.applied.Index}
+	g.log.head.Abandoned = false
 	g.log.adoptTerm(in.offer.Term)
-	if g.log.holds(at) && !in.offer.Seed {
+	if g.log.holds(at) && at.index+1 >= g.log.firstRecent() && !in.offer.Seed {
 		g.log.head.Commit = max(g.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
-		g.loadLog()
+		g.log.release(at.index)
 	} else {
 		g.log.restartAt(at)
 	}

@@ -34,7 +34,7 @@ func (g *Group) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
 		return true, false
 	case h.receiving > 0:
 		return false, false // that one will free the replica that it replaces
-	case g.applied.Index != 0 && lacking <= int64(h.StoredBytes(g.id)) && g.redundant():
+	case (g.applied.Index != 0 || g.stateless) && lacking <= int64(h.StoredBytes(g.id)) && g.redundant():
 		return true, true
 	}
 	if h.now >= h.warnOfRoomAt {
@@ -48,6 +48,9 @@ func (g *Group) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
 // redundant reports whether the group has two other voters or more, and all of them are current.
 func (g *Group) redundant() bool {
 	others := without(g.roster().GetVoters(), g.host.name)
+	if g.abandoned() {
+		others = g.fellows()
+	}
 	return len(others) >= 2 && !slices.ContainsFunc(others, func(node string) bool { return !g.knownCurrent(node) })
 }
 
@@ -56,8 +59,9 @@ func (g *Group) redundant() bool {
 func (g *Group) rehearse(in *incoming, chunk *replicapb.Chunk) {
 	var needed bool
 	g.host.offLoop(func() error {
-		if w := chunk.Damaged; w != nil {
-			needed = g.recall(w.Key, checksumOf(w)) != nil
+		if chunk.Damaged != nil {
+			value, err := in.fillIn(g, chunk)
+			needed = value != nil || err != nil
 		}
 		return nil
 	}, func(error) {
@@ -81,7 +85,6 @@ func (g *Group) endRehearsal(in *incoming) {
 	g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
 	if verdict == replicapb.Reply_MORE && g.redundant() {
 		g.host.warnOfRoomAt = g.host.now + transferTimeout // by when the disk has been measured again
-		g.former.needless = true
-		g.erase("the disk cannot hold both it and the snapshot that replaces it")
+		g.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it")
 	}
 }

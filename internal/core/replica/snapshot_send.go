@@ -169,6 +169,9 @@ func (g *Group) sendChunk(f *follower, o *outgoing) {
 		} else {
 			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
 			f.sentWhole = chunk.Last
+			if chunk.Damaged != nil {
+				_, chunk.WrittenOff = g.LostValue(chunk.Damaged.Key)
+			}
 			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
 		}
 	})

@@ -40,8 +40,8 @@ type StateMachine interface {
 	Load() error
 	// Loaded runs on the loop, and puts that state in use.
 	Loaded()
-	// Apply executes committed entries into a batch, the same way on every copy. It must take them all. Copies
-	// differ in how many they are given at a time, and there may be none.
+	// Apply executes committed entries into a batch, the same way on every copy. It must take them all, unless
+	// one fails, and then it must stop at that one. Copies differ in how many they are given at a time, and there may be none.
 	Apply(b keyspace.Batch, entries iter.Seq[Entry]) error
 	// Applied runs on the loop. It commits that batch, and puts the new state in use.
 	Applied(b keyspace.Batch)

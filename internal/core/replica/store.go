@@ -31,17 +31,22 @@ func appliedStates(e engine.Engine) (states map[GroupID]*replicapb.Applied, dama
 	}
 	states, damage = map[GroupID]*replicapb.Applied{}, map[GroupID]error{}
 	for _, space := range spaces {
-		id, applied := GroupID(space), &replicapb.Applied{}
-		switch value, err := e.Space(space).Get(id.appliedKey(), nil); {
-		case isDamage(err):
-			states[id], damage[id] = nil, err
-		case err != nil:
-			return nil, nil, err
-		case value == nil || applied.UnmarshalVT(value) != nil:
-			return nil, nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
-		default:
-			states[id] = applied
+		id := GroupID(space)
+		if states[id], damage[id] = readApplied(id, e.Space(space)); damage[id] != nil && !isDamage(damage[id]) {
+			return nil, nil, damage[id]
 		}
 	}
 	return states, damage, nil
+}
+
+func readApplied(id GroupID, from engine.Reader) (*replicapb.Applied, error) {
+	value, err := from.Get(id.appliedKey(), nil)
+	if err != nil {
+		return nil, err
+	}
+	applied := &replicapb.Applied{}
+	if value == nil || applied.UnmarshalVT(value) != nil {
+		return nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
+	}
+	return applied, nil
 }

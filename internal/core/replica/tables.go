@@ -38,12 +38,13 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		if !bytes.HasPrefix(w.Key, prefix) || w.Size == 0 || w.Size > limits.MessageBytes {
 			return errBadChunk
 		}
-		// This replica may have the only sound copy, and is about to give up all that it has.
-		sum := checksumOf(w)
-		if value := g.recall(w.Key, sum); value != nil {
+		switch value, err := in.fillIn(g, chunk); {
+		case err != nil:
+			return err
+		case value != nil:
 			in.builder.Set(w.Key, value)
-		} else {
-			in.builder.SetDamaged(w.Key, sum)
+		default:
+			in.builder.SetDamaged(w.Key, checksumOf(w))
 		}
 	}
 	if chunk.Last {

@@ -58,7 +58,7 @@ func FuzzReplay(f *testing.F) {
 		}
 		for _, l := range logs {
 			l.alignWith(&replicapb.Applied{})
-			l.load(&replicapb.Applied{})
+			l.load(&replicapb.Applied{}, l.readAtStart(0))
 		}
 	})
 }

@@ -152,7 +152,9 @@ type Applied struct {
 	// The term of the last Restart entry.
 	RestartTerm uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
 	// Marks of the last few lossy Restart entries, oldest first.
-	Lineage       []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
+	Heeded        []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Applied) GetLineage() []uint32 {
 	return nil
 }
 
+func (x *Applied) GetHeeded() []uint64 {
+	if x != nil {
+		return x.Heeded
+	}
+	return nil
+}
+
 // Head is what a copy's log holds beside its entries.
 type Head struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -232,6 +241,10 @@ type Head struct {
 	BaseIndex uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	BaseTerm  uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
 	Era       *Era   `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
+	// The roster and the lineage that were applied, for a start that cannot read the store. Few heads have it.
+	State *Applied `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
+	// The store's keys are from a history that the group has left behind. See erase.go.
+	Abandoned bool `protobuf:"varint,41,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The replica has caught up at some time since it was last empty.
 	CaughtUp      bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -308,6 +321,20 @@ func (x *Head) GetEra() *Era {
 		return x.Era
 	}
 	return nil
+}
+
+func (x *Head) GetState() *Applied {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Head) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 func (x *Head) GetCaughtUp() bool {
@@ -1143,7 +1170,9 @@ type Chunk struct {
 	Pairs []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	Last  bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	// A value that the sender cannot read. It follows the pairs.
-	Damaged       *Wanted `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged *Wanted `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The sender no longer expects that any replica will supply that value.
+	WrittenOff    bool `protobuf:"varint,10,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1235,13 @@ func (x *Chunk) GetDamaged() *Wanted {
 	return nil
 }
 
+func (x *Chunk) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
+}
+
 // Reply answers an offer or a chunk.
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1262,9 +1298,13 @@ func (x *Reply) GetTerm() uint64 {
 
 // RepairRequest asks another replica of a group, in either region, for values that the sender cannot read.
 type RepairRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Values        []*Wanted              `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Values []*Wanted              `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// From a leader that is held: the proposal that it would make void, and with which entry.
+	Voidable      *ProposalID `protobuf:"bytes,3,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	VoidTerm      uint64      `protobuf:"varint,4,opt,name=void_term,json=voidTerm,proto3" json:"void_term,omitempty"`
+	VoidIndex     uint64      `protobuf:"varint,5,opt,name=void_index,json=voidIndex,proto3" json:"void_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,6 +1353,80 @@ func (x *RepairRequest) GetValues() []*Wanted {
 	return nil
 }
 
+func (x *RepairRequest) GetVoidable() *ProposalID {
+	if x != nil {
+		return x.Voidable
+	}
+	return nil
+}
+
+func (x *RepairRequest) GetVoidTerm() uint64 {
+	if x != nil {
+		return x.VoidTerm
+	}
+	return 0
+}
+
+func (x *RepairRequest) GetVoidIndex() uint64 {
+	if x != nil {
+		return x.VoidIndex
+	}
+	return 0
+}
+
+// ProposalID names a proposal by the index of its entry and its place in that.
+type ProposalID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Place         uint64                 `protobuf:"varint,2,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposalID) Reset() {
+	*x = ProposalID{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposalID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposalID) ProtoMessage() {}
+
+func (x *ProposalID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
+func (*ProposalID) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ProposalID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProposalID) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
 // Wanted names a value by its key and its checksum.
 type Wanted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1439,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1451,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1464,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -1377,19 +1491,22 @@ func (x *Wanted) GetCrc() uint32 {
 // RepairReply also says whether the sender's snapshot would help, where its values do not.
 type RepairReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each that was wanted, and empty if the sender lacks it.
-	Values        [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	AppliedIndex  uint64   `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Ready         bool     `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Damaged       bool     `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	IndexDamaged  bool     `protobuf:"varint,5,opt,name=index_damaged,json=indexDamaged,proto3" json:"index_damaged,omitempty"`
+	// One for each that was wanted, and empty if the sender lacks it. One that fails the checksum is what is left of it.
+	Values       [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	AppliedIndex uint64   `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Ready        bool     `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Damaged      bool     `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	IndexDamaged bool     `protobuf:"varint,5,opt,name=index_damaged,json=indexDamaged,proto3" json:"index_damaged,omitempty"`
+	// The sender is held on the proposal that was named, has never applied it, and promises to await the void.
+	Voidable      *ProposalID `protobuf:"bytes,6,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	Life          uint64      `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1518,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1531,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -1452,6 +1569,20 @@ func (x *RepairReply) GetIndexDamaged() bool {
 	return false
 }
 
+func (x *RepairReply) GetVoidable() *ProposalID {
+	if x != nil {
+		return x.Voidable
+	}
+	return nil
+}
+
+func (x *RepairReply) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // GapRequest asks another replica of a group for the entries that led up to one which the sender holds.
 type GapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1468,7 +1599,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1611,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1624,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -1543,7 +1674,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1686,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1699,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -1594,13 +1725,15 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xa2\x01\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xba\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\x06roster\x18\x03 \x01(\v2\x18.homeport.replica.RosterR\x06roster\x12!\n" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
-	"\alineage\x18\x05 \x03(\aR\alineage\"\xc8\x01\n" +
+	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
+	"\x06heeded\x18\n" +
+	" \x03(\x04R\x06heeded\"\x97\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1608,7 +1741,9 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"base_index\x18\x04 \x01(\x04R\tbaseIndex\x12\x1b\n" +
 	"\tbase_term\x18\x05 \x01(\x04R\bbaseTerm\x12'\n" +
-	"\x03era\x18\x06 \x01(\v2\x15.homeport.replica.EraR\x03era\x12\x1b\n" +
+	"\x03era\x18\x06 \x01(\v2\x15.homeport.replica.EraR\x03era\x12/\n" +
+	"\x05state\x18( \x01(\v2\x19.homeport.replica.AppliedR\x05state\x12\x1c\n" +
+	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
 	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\"T\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -1677,32 +1812,45 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\aapplied\x18\x03 \x01(\v2\x19.homeport.replica.AppliedR\aapplied\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\bR\x04seed\x12\x14\n" +
-	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"\x81\x01\n" +
+	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"\xa2\x01\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x122\n" +
-	"\adamaged\x18\t \x01(\v2\x18.homeport.replica.WantedR\adamaged\"\x82\x01\n" +
+	"\adamaged\x18\t \x01(\v2\x18.homeport.replica.WantedR\adamaged\x12\x1f\n" +
+	"\vwritten_off\x18\n" +
+	" \x01(\bR\n" +
+	"writtenOff\"\x82\x01\n" +
 	"\x05Reply\x129\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1f.homeport.replica.Reply.VerdictR\averdict\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"*\n" +
 	"\aVerdict\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"W\n" +
+	"\x04DONE\x10\x02\"\xcd\x01\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x120\n" +
-	"\x06values\x18\x02 \x03(\v2\x18.homeport.replica.WantedR\x06values\"@\n" +
+	"\x06values\x18\x02 \x03(\v2\x18.homeport.replica.WantedR\x06values\x128\n" +
+	"\bvoidable\x18\x03 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x1b\n" +
+	"\tvoid_term\x18\x04 \x01(\x04R\bvoidTerm\x12\x1d\n" +
+	"\n" +
+	"void_index\x18\x05 \x01(\x04R\tvoidIndex\"8\n" +
+	"\n" +
+	"ProposalID\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\x04R\x05place\"@\n" +
 	"\x06Wanted\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x9f\x01\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xed\x01\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12#\n" +
-	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\"x\n" +
+	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\x128\n" +
+	"\bvoidable\x18\x06 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x12\n" +
+	"\x04life\x18\a \x01(\x06R\x04life\"x\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -1727,7 +1875,7 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(Reply_Verdict)(0),    // 0: homeport.replica.Reply.Verdict
 	(*Roster)(nil),        // 1: homeport.replica.Roster
@@ -1745,32 +1893,36 @@ var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Chunk)(nil),         // 13: homeport.replica.Chunk
 	(*Reply)(nil),         // 14: homeport.replica.Reply
 	(*RepairRequest)(nil), // 15: homeport.replica.RepairRequest
-	(*Wanted)(nil),        // 16: homeport.replica.Wanted
-	(*RepairReply)(nil),   // 17: homeport.replica.RepairReply
-	(*GapRequest)(nil),    // 18: homeport.replica.GapRequest
-	(*GapReply)(nil),      // 19: homeport.replica.GapReply
+	(*ProposalID)(nil),    // 16: homeport.replica.ProposalID
+	(*Wanted)(nil),        // 17: homeport.replica.Wanted
+	(*RepairReply)(nil),   // 18: homeport.replica.RepairReply
+	(*GapRequest)(nil),    // 19: homeport.replica.GapRequest
+	(*GapReply)(nil),      // 20: homeport.replica.GapReply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
 	4,  // 1: homeport.replica.Head.era:type_name -> homeport.replica.Era
-	4,  // 2: homeport.replica.Report.era:type_name -> homeport.replica.Era
-	1,  // 3: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
-	1,  // 4: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
-	8,  // 5: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
-	7,  // 6: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
-	12, // 7: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	13, // 8: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	14, // 9: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	4,  // 10: homeport.replica.Offer.era:type_name -> homeport.replica.Era
-	2,  // 11: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	16, // 12: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	0,  // 13: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	16, // 14: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 2: homeport.replica.Head.state:type_name -> homeport.replica.Applied
+	4,  // 3: homeport.replica.Report.era:type_name -> homeport.replica.Era
+	1,  // 4: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
+	1,  // 5: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
+	8,  // 6: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
+	7,  // 7: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
+	12, // 8: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	13, // 9: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	14, // 10: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	4,  // 11: homeport.replica.Offer.era:type_name -> homeport.replica.Era
+	2,  // 12: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	17, // 13: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	0,  // 14: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	17, // 15: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	16, // 16: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	16, // 17: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -1789,7 +1941,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

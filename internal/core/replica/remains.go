@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// One value may hold many records: a run of a log does. Three replicas that are each damaged in a different record may
+// then all fail the same checksum, though every byte is right on two of them. So a replica that cannot supply a value
+// sends what is left of it, and the asker combines the pieces. The checksum says whether that is the value.
+
+// remains returns what is left of a value that is damaged here too, or nil. It blocks.
+func (g *Group) remains(key []byte, sum engine.Checksum) []byte {
+	keys := &keyspace.Remains{Reader: g.keys}
+	for value := range g.candidatesFor(keys, key, sum) {
+		if len(value) == int(sum.Size) && keys.MetDamage {
+			return value
+		}
+	}
+	return nil
+}
+
+// combine returns the value with a checksum that some damaged copies make together, or nil.
+func combine(copies [][]byte, sum engine.Checksum) []byte {
+	for i, a := range copies {
+		for j, b := range copies[:i] {
+			if value := splice(a, b, sum); value != nil {
+				return value
+			}
+			for _, c := range copies[:j] {
+				value := make([]byte, len(a))
+				for k := range value {
+					value[k] = a[k]&b[k] | b[k]&c[k] | c[k]&a[k]
+				}
+				if engine.ChecksumOf(value) == sum {
+					return value
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
+const mostSplices = 6
+
+// splice cuts two copies into stretches, at the widest gaps between the bytes in which they differ, and tries
+// every way of taking each stretch from one or the other.
+func splice(a, b []byte, sum engine.Checksum) []byte {
+	type cut struct{ at, gap int }
+	var cuts []cut
+	for i, last := 0, -len(a); i < len(a); i++ {
+		if a[i] != b[i] {
+			cuts, last = append(cuts, cut{i, i - last}), i
+		}
+	}
+	slices.SortStableFunc(cuts, func(x, y cut) int { return cmp.Compare(y.gap, x.gap) })
+	cuts = cuts[:min(len(cuts), mostSplices)]
+	slices.SortFunc(cuts, func(x, y cut) int { return cmp.Compare(x.at, y.at) })
+	cuts = append(cuts, cut{at: len(a)})
+
+	value := slices.Clone(a)
+	for choice := range 1 << (len(cuts) - 1) {
+		for i, c := range cuts[:len(cuts)-1] {
+			copy(value[c.at:cuts[i+1].at], [...][]byte{a, b}[choice>>i&1][c.at:])
+		}
+		if engine.ChecksumOf(value) == sum {
+			return value
+		}
+	}
+	return nil
+}
+
+var errMayHold = errors.New("it lacks a value that this replica may still be able to supply")
+
+// fillIn returns this replica's own copy of the value that a snapshot's chunk lacks, or nil. It blocks.
+//
+// The replica is about to give up all that it has. Its remains may yet make the value whole, or an entry of its log may
+// write it. So unless it is empty, it refuses the snapshot until the sender has written the value off. It refuses even
+// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that recovers.
+func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
+	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
+	if value := g.recall(key, sum); value != nil {
+		return value, nil
+	}
+	keys := &keyspace.Remains{Reader: g.keys}
+	if value := g.recallFrom(keys, key, sum); value != nil || !keys.Unreadable && (chunk.WrittenOff || in.replacesNothing) {
+		return value, nil
+	}
+	return nil, errMayHold
+}
