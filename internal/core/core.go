@@ -178,13 +178,15 @@ type Vitals struct {
 	LeaseLapses uint64
 	Pressure    replica.Pressure
 	Copies      []replica.CopyReport
+	// Repaired counts the damaged values that this process has fetched again.
+	Repaired uint64
 	// Led has the shards that this node leads.
 	Led []*pb.ShardStatus
 }
 
 // Vitals runs on the loop.
 func (c *Core) Vitals() Vitals {
-	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Copies: c.host.Copies()}
+	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Copies: c.host.Copies(), Repaired: c.host.Repaired()}
 	v.HoldsLease, v.LeaseLapses = c.lease.Holds(v.Standing.Term), c.lease.Lapses()
 	for s := range c.router.Copies {
 		if s.Status().Leading {

@@ -104,6 +104,8 @@ func (s *stream) tick(standing lease.Standing) {
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
 		Delivered: s.delivered,
+		// The re-seed that follows strands whatever the twin has yet to send.
+		OutboxLost: s.flowing() && s.missing() == 0 && s.shard.OutboxLost(s.delivered),
 	}
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.

@@ -59,7 +59,7 @@ func (a *Account) meetRuler(b *Account) Verdict {
 	// What the ruler has salvaged reaches this shard's ledger only with a snapshot.
 	intact := a.Phase == Phase_PHASE_SOUND && !a.Halted && !a.lacks(b) && a.Inbox.End >= b.SalvagedAt
 	switch {
-	case b.Term > a.Term && intact && !a.Hollow && b.Outbox.Extends(a.Inbox) && b.Cut >= max(a.UndoFloor, a.SalvagedAt):
+	case b.Term > a.Term && intact && !a.Hollow && b.Outbox.Extends(a.Inbox) && b.Cut >= max(a.UndoFloor, a.SalvagedAt, a.IrreversibleAt):
 		return Rejoin
 	case b.Term == a.Term && (a.reseeding() || intact && a.Cut == b.Cut):
 		return CarryOn

@@ -374,9 +374,11 @@ type Account struct {
 	// is there again the shard may know less of the twin's tenants than it has already shown.
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
-	Proved        bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
+	// The outbox's latest entry that replaced a lost record, and so can never be undone.
+	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -514,6 +516,13 @@ func (x *Account) GetProved() bool {
 	return false
 }
 
+func (x *Account) GetIrreversibleAt() uint64 {
+	if x != nil {
+		return x.IrreversibleAt
+	}
+	return 0
+}
+
 var File_internal_core_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_ownership_ownership_proto_rawDesc = "" +
@@ -542,7 +551,7 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xfe\x03\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xa7\x04\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -561,7 +570,8 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\vsalvaged_at\x18\r \x01(\x04R\n" +
 	"salvagedAt\x12$\n" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
-	"\x06proved\x18\x14 \x01(\bR\x06proved*j\n" +
+	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
+	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +

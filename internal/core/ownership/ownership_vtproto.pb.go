@@ -123,6 +123,7 @@ func (m *Account) CloneVT() *Account {
 	r.SalvagedAt = m.SalvagedAt
 	r.MayHaveShown = m.MayHaveShown
 	r.Proved = m.Proved
+	r.IrreversibleAt = m.IrreversibleAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +373,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IrreversibleAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IrreversibleAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Proved {
 		i--
@@ -627,6 +635,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.Proved {
 		n += 3
+	}
+	if m.IrreversibleAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IrreversibleAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1497,6 +1508,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
+			}
+			m.IrreversibleAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IrreversibleAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2381,6 +2411,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
+			}
+			m.IrreversibleAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IrreversibleAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

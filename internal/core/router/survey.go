@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -70,6 +72,7 @@ func (r *Router) report() *routerpb.Answer {
 		if c.Behind {
 			a.CopiesBehind++
 		}
+		a.Alarms = append(a.Alarms, r.damageAlarms(c)...)
 	}
 	if r.Traffic != nil {
 		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
@@ -82,6 +85,27 @@ func (r *Router) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}
 	return a
+}
+
+// mostNamedLosses bounds a replica's alarms, since one bad file may have held thousands of records.
+const mostNamedLosses = 10
+
+// damageAlarms names what a replica cannot read and cannot get. The words leave out the node, so that each is listed once.
+func (r *Router) damageAlarms(c replica.CopyReport) (alarms []string) {
+	group, describe := "the directory", func(*engine.Damage) string { return "part of the directory" }
+	if c.ID != replica.DirectoryGroup {
+		group, describe = fmt.Sprint("shard ", c.ID), r.shards[c.ID].Load().Describe
+	}
+	if c.Held {
+		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", r.m.Self().Name, group))
+	}
+	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
+		alarms = append(alarms, fmt.Sprintf("damage to %s cannot be repaired from any replica within reach", describe(d)))
+	}
+	if more := len(c.Lost) - mostNamedLosses; more > 0 {
+		alarms = append(alarms, fmt.Sprintf("damage to %d more values of %s cannot be repaired either", more, group))
+	}
+	return alarms
 }
 
 // survey asks the region's surveyor, if it has one that answers, and otherwise every node.

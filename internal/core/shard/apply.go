@@ -129,7 +129,7 @@ func (c *change) command(data []byte) {
 func (c *change) execute(command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return c.commit(body.Commit, command.Fingerprint, command.DefaultMaxBytes)
+		return c.commit(body.Commit, command.Fingerprint, command.DefaultMaxBytes, command.Lost)
 	case *shardpb.Command_SetQuota:
 		return c.setQuota(body.SetQuota)
 	case *shardpb.Command_Batch:

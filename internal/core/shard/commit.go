@@ -11,7 +11,7 @@ import (
 // commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
-func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64) Result {
+func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64, lost []*shardpb.LostRecord) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -34,7 +34,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, e := c.overwritten(r.Tenant, r.Ops)
+	before, anyLost, e := c.overwritten(r.Tenant, r.Ops, lost)
 	if e != nil {
 		return refused(e)
 	}
@@ -48,7 +48,13 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64
 	if e := t.quota.orDefault(defaultMaxBytes).refuse(t.size, added); e != nil {
 		return refused(e)
 	}
+	if anyLost {
+		before = nil
+	}
 	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
+	if anyLost { // If a takeover strands it, the shard is re-seeded.
+		c.account.IrreversibleAt, c.restated = offset, true
+	}
 	t = c.tenants.current(r.Tenant)
 	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
@@ -71,7 +77,7 @@ func (c *change) write(e *shardpb.Entry, overwritten [][]byte, added size) (offs
 	t := c.tenants.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
-	undo := waitingUndo{floor: c.account.UndoFloor, lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
+	undo := waitingUndo{floor: max(c.account.UndoFloor, c.account.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	c.supersedeRepeats(e)
 	c.attachDictionaries(e)
 	undo.offset = c.append(e)

@@ -74,5 +74,10 @@ func (s *Shard) ProposeCommit(p *PackedCommit, done func(Result)) {
 	for _, op := range p.request.Ops {
 		s.sample(op.Value, p.dictionary)
 	}
-	s.propose(&shardpb.Command{}, p.encoded, done)
+	lost, refusal := s.lostRecords(p.request)
+	if refusal != nil {
+		done(refused(refusal))
+		return
+	}
+	s.propose(&shardpb.Command{Lost: lost}, p.encoded, done)
 }

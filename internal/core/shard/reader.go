@@ -49,7 +49,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 		}
 	})
 	if errors.Is(reader.r.err, engine.ErrDamaged) {
-		return s.errDamaged().Response(), Damaged
+		return reader.r.errDamaged().Response(), Damaged
 	}
 	if !ok {
 		return s.NotCaughtUp().Response(), Unfit
@@ -75,11 +75,6 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 // NotCaughtUp is the refusal of a replica that is not ready, or not current.
 func (s *Shard) NotCaughtUp() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "this node's copy of shard %d is catching up; try again, or another node", s.ID)
-}
-
-func (s *Shard) errDamaged() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this needs data of shard %d that is damaged on disk, and no replica has supplied it yet; "+
-		"try again, and if it lasts see `homeport status`", s.ID)
 }
 
 // Read answers a request that changes nothing. It blocks, and is safe from any goroutine.

@@ -44,6 +44,10 @@ func (c *change) tick(t *shardpb.Tick) {
 		c.trim(c.here, a.Outbox.End)
 	}
 
+	if t.OutboxLost {
+		c.abandonOutbox()
+	}
+
 	// Receipts do not expire while stranded writes are yet to be matched with their retries.
 	unmatched := a.CutOpen() || a.CatchingUp() || state.MatchFrom != nil
 	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"sync"
 
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -44,19 +45,22 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
-		r.from = n.store
 		_, end := n.keys.span()
-		r.scan(n.next, end, func(key, value []byte) bool {
+		r.check(keyspace.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
 			if size >= n.pieceBytes {
 				n.next, seed.State = bytes.Clone(key), nil
 				return false
 			}
 			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
+				if damage != nil {
+					r.check(damage)
+					return false
+				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
 				size += len(key) + len(value)
 			}
 			return true
-		})
+		}))
 	})
 }
 

@@ -75,7 +75,7 @@ func (c *change) switchBank() {
 	c.openBank()
 
 	state.Dictionary, state.SentDictionaries = 0, nil
-	state.Common, state.InboxCommon, c.account.SalvagedAt = 0, 0, 0
+	state.Common, state.InboxCommon, c.account.SalvagedAt, c.account.IrreversibleAt = 0, 0, 0, 0
 	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
 }
 

@@ -131,7 +131,9 @@ type Command struct {
 	// Of a commit's operations, before they were packed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Rides with any command.
-	Delivery      *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
+	Lost          []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Command) GetDelivery() *Delivery {
 	return nil
 }
 
+func (x *Command) GetLost() []*LostRecord {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -509,6 +518,67 @@ func (*Command_SetQuota) isCommand_Body() {}
 
 func (*Command_MatchStep) isCommand_Body() {}
 
+// LostRecord names a record by the operation that replaces it, and by its checksum.
+type LostRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Op            uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Crc           uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRecord) Reset() {
+	*x = LostRecord{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRecord) ProtoMessage() {}
+
+func (x *LostRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRecord.ProtoReflect.Descriptor instead.
+func (*LostRecord) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LostRecord) GetOp() uint32 {
+	if x != nil {
+		return x.Op
+	}
+	return 0
+}
+
+func (x *LostRecord) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LostRecord) GetCrc() uint32 {
+	if x != nil {
+		return x.Crc
+	}
+	return 0
+}
+
 // Delivery is how far the other region has the outbox.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +590,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +602,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +615,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Delivery) GetTerm() uint64 {
@@ -574,7 +644,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Create) GetTenant() string {
@@ -641,7 +711,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +723,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +736,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetQuota) GetRequest() *homeportv1.SetQuotaRequest {
@@ -696,7 +766,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +778,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +791,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetOrder() uint64 {
@@ -769,7 +839,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +851,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +864,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resolve) GetRequest() *homeportv1.ResolveRequest {
@@ -829,7 +899,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +911,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +924,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetOrigin() homeportv1.Region {
@@ -911,15 +981,17 @@ type Tick struct {
 	OwedBytes   uint64 `protobuf:"varint,5,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,6,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// What both logs grew by meanwhile, and how much the replay window may hold.
-	LoggedBytes   uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
-	WindowBytes   uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	LoggedBytes uint64 `protobuf:"varint,20,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	WindowBytes uint64 `protobuf:"varint,21,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// An entry that the other region lacks is lost to damage, so the outbox is to be dropped. See lost.go.
+	OutboxLost    bool `protobuf:"varint,40,opt,name=outbox_lost,json=outboxLost,proto3" json:"outbox_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1003,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1016,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -1003,6 +1075,13 @@ func (x *Tick) GetWindowBytes() uint64 {
 	return 0
 }
 
+func (x *Tick) GetOutboxLost() bool {
+	if x != nil {
+		return x.OutboxLost
+	}
+	return false
+}
+
 type Meet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *ownership.Account     `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
@@ -1014,7 +1093,7 @@ type Meet struct {
 
 func (x *Meet) Reset() {
 	*x = Meet{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1105,7 @@ func (x *Meet) String() string {
 func (*Meet) ProtoMessage() {}
 
 func (x *Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1118,7 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meet.ProtoReflect.Descriptor instead.
 func (*Meet) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Meet) GetTwin() *ownership.Account {
@@ -1066,7 +1145,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1157,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1170,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1113,7 +1192,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1204,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1217,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1175,7 +1254,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1266,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1279,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -1238,7 +1317,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1329,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1342,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1333,7 +1412,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1424,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1437,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1446,7 +1525,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1537,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1550,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1657,7 +1736,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1748,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1761,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1722,7 +1801,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1813,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1826,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1813,7 +1892,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1904,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1917,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1888,7 +1967,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1979,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1992,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -1988,7 +2067,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2079,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2092,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2058,7 +2137,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2149,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2162,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2120,7 +2199,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2211,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2224,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2179,7 +2258,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2270,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2283,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2271,7 +2350,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2362,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2375,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -2515,7 +2594,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2606,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2619,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2593,7 +2672,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2684,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2697,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2676,7 +2755,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2767,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2780,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2743,7 +2822,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2834,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2847,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2794,7 +2873,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2885,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2898,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -2839,7 +2918,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2930,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2943,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -2885,7 +2964,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf9\b\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa9\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -2915,8 +2994,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
-	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdeliveryB\x06\n" +
-	"\x04body\"6\n" +
+	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
+	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lostB\x06\n" +
+	"\x04body\"B\n" +
+	"\n" +
+	"LostRecord\x12\x0e\n" +
+	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
@@ -2945,7 +3030,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\x82\x02\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\"\xa3\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2956,7 +3041,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"owed_bytes\x18\x05 \x01(\x04R\towedBytes\x12!\n" +
 	"\fbudget_bytes\x18\x06 \x01(\x04R\vbudgetBytes\x12!\n" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
-	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\"K\n" +
+	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
+	"\voutbox_lost\x18( \x01(\bR\n" +
+	"outboxLost\"K\n" +
 	"\x04Meet\x12/\n" +
 	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\")\n" +
@@ -3158,107 +3245,109 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
-	(*Delivery)(nil),                   // 2: homeport.shard.Delivery
-	(*Create)(nil),                     // 3: homeport.shard.Create
-	(*SetQuota)(nil),                   // 4: homeport.shard.SetQuota
-	(*Move)(nil),                       // 5: homeport.shard.Move
-	(*Resolve)(nil),                    // 6: homeport.shard.Resolve
-	(*Batch)(nil),                      // 7: homeport.shard.Batch
-	(*Tick)(nil),                       // 8: homeport.shard.Tick
-	(*Meet)(nil),                       // 9: homeport.shard.Meet
-	(*Vouch)(nil),                      // 10: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 11: homeport.shard.Takeover
-	(*Step)(nil),                       // 12: homeport.shard.Step
-	(*Salvage)(nil),                    // 13: homeport.shard.Salvage
-	(*Seed)(nil),                       // 14: homeport.shard.Seed
-	(*Entry)(nil),                      // 15: homeport.shard.Entry
-	(*Undo)(nil),                       // 16: homeport.shard.Undo
-	(*Handover)(nil),                   // 17: homeport.shard.Handover
-	(*Resolution)(nil),                 // 18: homeport.shard.Resolution
-	(*Item)(nil),                       // 19: homeport.shard.Item
-	(*Watch)(nil),                      // 20: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 21: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 22: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 23: homeport.shard.Namesakes
-	(*State)(nil),                      // 24: homeport.shard.State
-	(*TakeoverRecord)(nil),             // 25: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 26: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 27: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 28: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 29: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 30: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 31: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 32: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 33: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 34: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),          // 35: homeport.ownership.Account
-	(*homeportv1.Op)(nil),              // 36: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 37: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 38: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 39: homeport.v1.Loss
+	(*LostRecord)(nil),                 // 2: homeport.shard.LostRecord
+	(*Delivery)(nil),                   // 3: homeport.shard.Delivery
+	(*Create)(nil),                     // 4: homeport.shard.Create
+	(*SetQuota)(nil),                   // 5: homeport.shard.SetQuota
+	(*Move)(nil),                       // 6: homeport.shard.Move
+	(*Resolve)(nil),                    // 7: homeport.shard.Resolve
+	(*Batch)(nil),                      // 8: homeport.shard.Batch
+	(*Tick)(nil),                       // 9: homeport.shard.Tick
+	(*Meet)(nil),                       // 10: homeport.shard.Meet
+	(*Vouch)(nil),                      // 11: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 12: homeport.shard.Takeover
+	(*Step)(nil),                       // 13: homeport.shard.Step
+	(*Salvage)(nil),                    // 14: homeport.shard.Salvage
+	(*Seed)(nil),                       // 15: homeport.shard.Seed
+	(*Entry)(nil),                      // 16: homeport.shard.Entry
+	(*Undo)(nil),                       // 17: homeport.shard.Undo
+	(*Handover)(nil),                   // 18: homeport.shard.Handover
+	(*Resolution)(nil),                 // 19: homeport.shard.Resolution
+	(*Item)(nil),                       // 20: homeport.shard.Item
+	(*Watch)(nil),                      // 21: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 22: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 23: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 24: homeport.shard.Namesakes
+	(*State)(nil),                      // 25: homeport.shard.State
+	(*TakeoverRecord)(nil),             // 26: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 27: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 28: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 29: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 30: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 31: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 32: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 33: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 34: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 35: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),          // 36: homeport.ownership.Account
+	(*homeportv1.Op)(nil),              // 37: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 38: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 39: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 40: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	31, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	7,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
-	3,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	5,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	6,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	8,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	9,  // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
-	10, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	11, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	12, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	13, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	14, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	29, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	30, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	4,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	12, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	2,  // 16: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	32, // 17: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	33, // 18: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	32, // 19: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	34, // 20: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	32, // 21: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	35, // 22: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	15, // 23: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	32, // 24: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	24, // 25: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 26: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	36, // 27: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	16, // 28: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	17, // 29: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	18, // 30: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	37, // 31: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	32, // 32: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	32, // 33: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	32, // 34: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	32, // 35: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	32, // 36: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	38, // 37: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	15, // 38: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	32, // 39: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	38, // 40: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	21, // 41: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	22, // 42: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	35, // 43: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	25, // 44: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	26, // 45: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	28, // 46: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	27, // 47: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	37, // 48: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 49: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	39, // 50: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	28, // 51: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	32, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
+	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	7,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	9,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	10, // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	11, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	12, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	15, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	30, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	31, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	3,  // 16: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 17: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	33, // 18: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	34, // 19: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	33, // 20: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	35, // 21: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	33, // 22: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	36, // 23: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	16, // 24: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	33, // 25: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	25, // 26: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 27: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	37, // 28: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	17, // 29: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	18, // 30: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	19, // 31: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	38, // 32: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	33, // 33: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	33, // 34: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	33, // 35: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	33, // 36: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	33, // 37: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	39, // 38: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	16, // 39: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	33, // 40: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	39, // 41: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	22, // 42: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	23, // 43: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	36, // 44: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	26, // 45: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	27, // 46: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	29, // 47: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	28, // 48: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	38, // 49: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	38, // 50: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	40, // 51: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	29, // 52: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3287,15 +3376,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,239 @@
+package core_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/core/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// scrambled returns a document that does not compress, so that its bytes can be found on a disk.
+func scrambled(key string) string {
+	var seed [32]byte
+	copy(seed[:], key)
+	r, text := rand.New(rand.NewChaCha8(seed)), make([]byte, 120)
+	for i := range text {
+		text[i] = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"[r.IntN(62)]
+	}
+	return fmt.Sprintf("%q", text)
+}
+
+// spoil flips a bit of a key's document wherever a node's store has it.
+func (c *cluster) spoil(n *node, key string) {
+	c.Helper()
+	const folder = "data/copies/store/"
+	names, _ := n.disk.List(folder)
+	text, found := []byte(scrambled(key))[20:60], false
+	for _, name := range names {
+		err := enginetest.Spoil(n.disk, folder+name, func(data []byte) {
+			for i := bytes.Index(data, text); i >= 0; i = bytes.Index(data, text) {
+				data[i] ^= 1
+				found = true
+			}
+		})
+		if err != nil {
+			c.Fatal(err)
+		}
+	}
+	if !found {
+		c.Fatalf("the store of %s does not have record %s", n.name, key)
+	}
+}
+
+func (c *cluster) spoilEverywhere(key string, regions ...pb.Region) {
+	c.Helper()
+	for _, region := range regions {
+		for _, n := range c.nodes[region] {
+			c.spoil(n, key)
+		}
+	}
+}
+
+// checkpoint waits until every replica has saved what it holds.
+func (c *cluster) checkpoint() { c.Run(65 * time.Second) }
+
+// stocked returns a cluster with some records on its disks, whose log entries have been trimmed.
+func stocked(t *testing.T) *cluster {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.LogRetention = 1, time.Second })
+	c.create("acme", east)
+	for _, key := range stock {
+		c.must(east, put("acme", key, scrambled(key), ""))
+	}
+	c.checkpoint()
+	return c
+}
+
+var stock = []string{"a", "b", "c", "d", "e"}
+
+func (c *cluster) readsEverywhere(region pb.Region, key, want string) {
+	c.Helper()
+	for _, n := range c.nodes[region] {
+		if response := c.doAt(n, get("acme", key, "")); string(response.GetGet().GetValue()) != want {
+			c.Fatalf("%s answered a read of %s with %v", n.name, key, response)
+		}
+	}
+}
+
+func (c *cluster) undamaged() bool {
+	return !slices.ContainsFunc(slices.Concat(c.nodes[east], c.nodes[west]), func(n *node) bool {
+		return slices.ContainsFunc(n.core.Vitals().Copies, func(c replica.CopyReport) bool { return c.Damaged > 0 || c.Held })
+	})
+}
+
+func conditionally(request *pb.Request, etag string) *pb.Request {
+	request.GetCommit().Ops[0].IfMatch = etag
+	return request
+}
+
+// insist repeats a write, as a client would, until it is answered as expected.
+func (c *cluster) insist(region pb.Region, request *pb.Request, refusal string) {
+	c.Helper()
+	c.eventually(fmt.Sprintf("the answer %q", refusal), func() bool {
+		e := c.do(region, request.CloneVT()).GetError()
+		if e == nil && refusal != "" || e != nil && e.Code != pb.Code_CODE_UNAVAILABLE {
+			c.Fatalf("%v was answered with %v", request, e)
+		}
+		return e == nil || refusal != "" && strings.Contains(e.Detail, refusal)
+	})
+}
+
+// The three records are written in one commit, so each replica's only copy of that entry of the outbox is damaged too.
+func TestThreeReplicasLoseNothingToThreeBitsInACut(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	commit := put("acme", "x", scrambled("x"), "")
+	for _, key := range []string{"y", "z"} {
+		commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: key, Value: []byte(scrambled(key))})
+	}
+	c.must(east, commit)
+	c.checkpoint()
+	for i, key := range []string{"x", "y", "z"} {
+		c.spoil(c.nodes[east][i], key)
+	}
+	for _, key := range []string{"x", "y", "z"} {
+		c.readsEverywhere(east, key, scrambled(key))
+	}
+	c.heal()
+	c.converge()
+	c.readsEverywhere(west, "y", scrambled("y"))
+	c.eventually("no damage is left", c.undamaged)
+}
+
+func TestARecordThatIsDamagedOnAllThreeReplicasComesFromTheOtherRegion(t *testing.T) {
+	c := stocked(t)
+	etag := c.must(east, get("acme", "b", "")).GetGet().Etag
+	c.spoilEverywhere("a", east)
+	c.spoilEverywhere("b", east)
+	c.spoilEverywhere("c", west)
+	c.insist(east, conditionally(put("acme", "b", `"new"`, "once"), etag), "")
+	c.eventually("the record is back", func() bool { return c.do(east, get("acme", "a", "")).GetError() == nil })
+	c.readsEverywhere(west, "c", scrambled("c"))
+	c.Run(time.Second)
+	c.readsEverywhere(east, "a", scrambled("a"))
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
+}
+
+// The others have overwritten the record and saved that by the time that the damaged replica needs it.
+func TestAReplicaThatNeedsAnOverwrittenRecordIsSentASnapshot(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			c := stocked(t)
+			n := c.nodes[east][i]
+			c.spoil(n, "a")
+			c.spoil(c.nodes[east][(i+1)%3], "b")
+			c.spoil(c.nodes[east][(i+2)%3], "b")
+			c.spoilEverywhere("b", west)
+			n.machine.Pause()
+			c.Run(3 * time.Second)
+			c.eventually("a write", func() bool { return c.doAt(c.nodes[east][(i+1)%3], put("acme", "a", `"new"`, "")).GetError() == nil })
+			c.checkpoint()
+			n.machine.Resume()
+			c.eventually("it has caught up", func() bool { return n.core.Ready() && c.undamaged() })
+			c.readsEverywhere(east, "a", `"new"`)
+			c.readsEverywhere(east, "b", scrambled("b"))
+		})
+	}
+}
+
+func TestARecordThatIsDamagedEverywhereCostsOnlyItself(t *testing.T) {
+	c := stocked(t)
+	for _, key := range []string{"a", "b", "c"} {
+		c.spoilEverywhere(key, east, west)
+	}
+	// Nobody has read them, so each write is in the log before any replica knows.
+	c.insist(east, conditionally(put("acme", "a", `"new"`, ""), "*"), `record "a" is damaged`)
+	c.insist(east, put("acme", "b", `"new"`, ""), "")
+	c.insist(east, put("acme", "f", `"new"`, ""), "")
+
+	for _, region := range []pb.Region{east, west} {
+		c.restartWith(region, c.disks(region))
+		c.eventually("the alarm", func() bool { return c.atRest(region) && c.hasAlarm(region, `record "c" of tenant acme`) })
+		if e := c.expect(pb.Code_CODE_UNAVAILABLE, region, get("acme", "c", "")).GetError(); !strings.Contains(e.Detail, `record "c" is damaged`) {
+			t.Fatalf("a read of it was refused with %v", e)
+		}
+		c.readsEverywhere(region, "b", `"new"`)
+		c.readsEverywhere(region, "d", scrambled("d"))
+	}
+
+	c.nodes[east][0].kill()
+	c.startNode(east, c.nodes[east][0], vfs.NewCrashableMem())
+	c.eventually("an empty disk is refilled", c.nodes[east][0].core.Ready)
+
+	c.insist(east, put("acme", "a", `"new"`, ""), "")
+	c.insist(east, put("acme", "c", "", ""), "")
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
+	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "c", ""))
+}
+
+// East cannot say what its write overwrote, so it cannot undo it. West has the record.
+func TestAStrandedWriteOverALostRecordIsUndoneByAReseed(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.spoilEverywhere("a", east)
+	c.insist(east, put("acme", "a", `"new"`, ""), "")
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.heal()
+	c.start(east)
+	c.converge()
+	c.readsEverywhere(east, "a", scrambled("a"))
+	equal(c, "the number of stranded writes", len(c.ledger(west)), 1)
+}
+
+// The record is written in a cut, so its entry of the outbox is lost with it, and no later entry can cross the link.
+func TestAnEntryOfTheOutboxThatIsLostCostsOnlyItsRecord(t *testing.T) {
+	c := stocked(t)
+	c.create("other", west)
+	c.cut()
+	for _, key := range []string{"x", "y", "z"} {
+		c.must(east, put("acme", key, scrambled(key), ""))
+	}
+	written := c.must(west, put("other", "k", `"v"`, "")).GetCommit()
+	c.checkpoint()
+	c.spoilEverywhere("y", east)
+	for _, n := range c.nodes[east] { // The leader still has the entry in memory.
+		c.restartNode(east, n)
+		c.eventually("it is ready", n.core.Ready)
+	}
+	c.heal()
+	c.eventually("the alarm", func() bool { return c.hasAlarm(east, `record "y"`) && c.hasAlarm(east, "log east.0") })
+	c.insist(east, put("acme", "y", "", ""), "")
+	c.converge()
+	c.readsEverywhere(west, "x", scrambled("x"))
+	c.readsEverywhere(west, "z", scrambled("z"))
+	c.must(west, get("other", "k", written.Token))
+	equal(c, "the number of stranded writes", len(c.ledger(west)), 0)
+	c.eventually("no damage is left", c.undamaged)
+}

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A record is lost when it is damaged and no replica within reach can supply it. It still exists, and reads of it fail.
+// A write reads what it replaces, so no replica could apply one to such a record. The leader therefore refuses a
+// write with a condition on it, and once the record is written off names it in any other, by its checksum.
+// Every replica then takes it for a stand-in,
+// whether or not that replica can read it. So a put or a delete is the way forward, and all replicas apply it alike.
+
+// lostRecords returns those of a commit's records that are lost, or why the commit cannot be judged. It runs on the loop.
+func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecord, _ *pb.Error) {
+	if !s.group.HasLostValues() {
+		return nil, nil
+	}
+	for i, op := range commit.Ops {
+		switch d, writtenOff := s.group.LostValue(s.keys.record(commit.Tenant, op.Key)); {
+		case d == nil:
+		case !writtenOff || op.IfMatch != "" || op.IfAbsent:
+			return nil, damagedRecord(op.Key)
+		default:
+			lost = append(lost, &shardpb.LostRecord{Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC})
+		}
+	}
+	return lost, nil
+}
+
+func damagedRecord(key string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "record %q is damaged on disk, and no replica within reach has supplied it; "+
+		"try again, or replace it with a put or a delete that has no condition", key)
+}
+
+// errDamaged explains a read that has met damage.
+func (r *reading) errDamaged() *pb.Error {
+	if _, key, isRecord := r.recordOf(engine.DamagedValue(r.err)); isRecord {
+		return damagedRecord(key)
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this needs data of shard %d that is damaged on disk, and no replica has supplied it yet; "+
+		"try again, and if it lasts see `homeport status`", r.shard.ID)
+}
+
+// recordOf names the record that damage is to, if it is to one. The damage may be nil.
+func (k keys) recordOf(d *engine.Damage) (tenant, key string, isRecord bool) {
+	if d == nil {
+		return "", "", false
+	}
+	rest, isRecord := bytes.CutPrefix(d.Key, k.start(tableRecords, 0))
+	before, after, _ := bytes.Cut(rest, []byte{0})
+	return string(before), string(after), isRecord
+}
+
+// Describe says in an operator's words what damage is to. It runs on the loop.
+func (s *Shard) Describe(d *engine.Damage) string {
+	if d.Key == nil {
+		return fmt.Sprintf("the index of shard %d", s.ID)
+	}
+	if tenant, key, isRecord := s.keys.recordOf(d); isRecord {
+		return fmt.Sprintf("record %q of tenant %s", key, tenant)
+	}
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		if bytes.HasPrefix(d.Key, s.keys.log(origin)) {
+			return fmt.Sprintf("log %s, in the entries up to %d", pb.LogName(origin, s.ID), offsetOf(d.Key))
+		}
+	}
+	return fmt.Sprintf("the key %q of shard %d", d.Key, s.ID)
+}
+
+// standIn is what a lost record counts as, in its tenant's size.
+var standIn = record{packed: packing.Pack(nil, []byte("{}"))}.appendTo(nil)
+
+// replaced returns the record that a commit's operation replaces, or the stand-in if that is one which the leader found lost.
+func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) (stored []byte, isLost bool) {
+	for _, l := range lost {
+		if int(l.Op) != op {
+			continue
+		}
+		value, err := c.from.Get(key)
+		sum := engine.ChecksumOf(value)
+		if d := engine.DamagedValue(err); d != nil {
+			sum = d.Checksum
+		}
+		if sum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+			return standIn, true
+		}
+	}
+	return c.get(key), false
+}
+
+// OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link
+// then, and the records can get there only in a snapshot. That would stop at a lost record, so this waits until there is none.
+func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
+	for _, d := range s.group.LostValues() {
+		switch _, writtenOff := s.group.LostValue(d.Key); {
+		case bytes.HasPrefix(d.Key, s.keys.log(s.region)):
+			lost = lost || writtenOff && offsetOf(d.Key) > delivered
+		case !bytes.HasPrefix(d.Key, s.keys.undos()):
+			return false
+		}
+	}
+	return lost
+}
+
+// abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
+func (c *change) abandonOutbox() {
+	c.account.IrreversibleAt = c.account.Outbox.End
+	c.trim(c.here, c.account.Outbox.End)
+}
