@@ -51,6 +51,8 @@ var findings = []finding{
 		func(r, _ *status) bool { return !r.GetLink().GetUp() }},
 	{"region-back", "%s and %s are finishing a rejoin; they need only time.",
 		func(r, _ *status) bool { return r.Deposed.Valid() }},
+	{"damaged-data", "%[1]s has damaged data that it has not been able to repair.",
+		func(r, _ *status) bool { return hasAlarm(r, "damage ") }},
 	{"disk-lost", "%[1]s has shards with no leader.",
 		func(r, _ *status) bool { return r.ShardsSilent > 0 }},
 	{"disk-lost", "%[1]s has shards that cannot commit writes. Start any node that is down, and stop no other.",

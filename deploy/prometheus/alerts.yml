@@ -120,6 +120,21 @@ groups:
           summary: "A shard of {{ $labels.site }} has halted."
           runbook: docs/runbooks/shard-halted.md
 
+      - alert: HomeportDamageNotRepaired
+        expr: homeport_values_unrepairable + homeport_copies_held > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data that it has not been able to repair."
+          runbook: docs/runbooks/damaged-data.md
+
+      - alert: HomeportDiskDamagesData
+        expr: increase(homeport_values_repaired[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged data, which was repaired."
+          runbook: docs/runbooks/damaged-data.md
+
       - alert: HomeportDiskFilling
         expr: homeport_disk_free_bytes / homeport_disk_size_bytes < 0.25 or predict_linear(homeport_disk_free_bytes[15m], 3600) < 0
         for: 5m

@@ -195,6 +195,26 @@ tests:
           - exp_labels: {severity: page, site: east}
             exp_annotations: {summary: "east refuses writes for lack of disk.", runbook: docs/runbooks/disk-filling.md}
 
+  - name: a disk damages a record that is repaired, and then one that is not
+    interval: 1m
+    input_series:
+      - {series: 'homeport_values_repaired{site="east",instance="e0"}', values: 0x4 1x15}
+      - {series: 'homeport_values_unrepairable{site="east",instance="e0"}', values: 0x9 1x10}
+      - {series: 'homeport_copies_held{site="east",instance="e0"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: HomeportDiskDamagesData}
+      - eval_time: 7m
+        alertname: HomeportDiskDamagesData
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: east, instance: e0}
+            exp_annotations: {summary: "The disk of e0 has damaged data, which was repaired.", runbook: docs/runbooks/damaged-data.md}
+      - {eval_time: 9m, alertname: HomeportDamageNotRepaired}
+      - eval_time: 15m
+        alertname: HomeportDamageNotRepaired
+        exp_alerts:
+          - exp_labels: {severity: page, site: east, instance: e0}
+            exp_annotations: {summary: "e0 has damaged data that it has not been able to repair.", runbook: docs/runbooks/damaged-data.md}
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

@@ -148,6 +148,7 @@ func (s sink) node(v *core.Vitals) {
 			behind++
 		}
 	}
+	s.damage(v)
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
 	s.gauge("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
@@ -160,6 +161,17 @@ func (s sink) node(v *core.Vitals) {
 		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk.", float64(v.Pressure.DiskFree))
 		s.gauge("homeport_disk_size_bytes", "Size of the data folder's disk.", float64(v.Pressure.DiskTotal))
 	}
+}
+
+func (s sink) damage(v *core.Vitals) {
+	var damaged, lost, held float64
+	for _, c := range v.Copies {
+		damaged, lost, held = damaged+float64(c.Damaged), lost+float64(len(c.Lost)), held+truth(c.Held)
+	}
+	s.gauge("homeport_values_damaged", "Values that this node cannot read from its disk, and one for each damaged index.", damaged)
+	s.gauge("homeport_values_unrepairable", "Those that no replica within reach has supplied.", lost)
+	s.gauge("homeport_values_repaired", "Damaged values that this node has got rid of since it started.", float64(v.Repaired))
+	s.gauge("homeport_copies_held", "Copies that apply nothing until their damage is repaired.", held)
 }
 
 func truth(b bool) float64 {
