@@ -118,7 +118,7 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 	f.later(f.lasts, func() {
 		// The watch may not have seen a takeover that became ripe just now.
-		ruling := slices.ContainsFunc(f.running(f.region), func(p *process) bool { return p.core.Vitals().Standing.Ripe })
+		ruling := slices.ContainsFunc(nodes, (*process).rules)
 		for _, p := range nodes {
 			stop(p)
 		}
