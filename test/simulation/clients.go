@@ -27,7 +27,7 @@ type clients struct {
 func newClients(r *run, seed uint64) *clients {
 	c := &clients{r: r}
 	c.market, c.creations = market.New(seed, "shop", r.tenants)
-	c.market.Reconcile = true
+	c.market.Reconcile, c.market.Pad = true, r.damaging
 	return c
 }
 

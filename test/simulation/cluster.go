@@ -39,6 +39,8 @@ type process struct {
 	name string
 	peer machine.Peer
 	disk *disk
+	// unreadable has parts of the names of the files that its disks fail to read just now.
+	unreadable []string
 	// oldDisk is a copy from some earlier time.
 	oldDisk *vfs.MemFS
 	// watermark is memory that outlives the process, but not a power loss.
@@ -52,6 +54,8 @@ type process struct {
 	core    *core.Core
 	// kills and pauses count the faults that keep it down, since they overlap.
 	kills, pauses int
+	// diedRuling says that its last life knew of a ripe takeover by its region.
+	diedRuling bool
 	// relaying is set while it handles an answer that another node has passed on.
 	relaying bool
 	// unanswered is the calls that this life has been given.
@@ -78,14 +82,25 @@ func newCluster(r *run) *cluster {
 
 func (p *process) region() pb.Region { return p.peer.Site.Region() }
 
+// rules reports whether the process knows of a ripe takeover by its region, or did as it died.
+func (p *process) rules() bool {
+	if p.core == nil {
+		return p.diedRuling
+	}
+	return p.core.Vitals().Standing.Ripe
+}
+
 func (r *run) config(p *process) core.Config {
 	c := core.Config{
-		FS: p.disk.mount(func(op errorfs.Op) { r.checkLoopDoesNotWait(p, op) }), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
+		FS: p.mount(func(op errorfs.Op) { r.checkLoopDoesNotWait(p, op) }), Dir: dataDir, Cluster: "simulated", MemoryBytes: memoryBytes, Shards: r.shards,
 		GRPC: p.name + ":7001", HTTP: "http://" + p.name + ":7002",
 		ReplaceAfter: r.replaceAfter, VouchAfter: r.vouchAfter, ManualFailover: r.manualFailover, Lease: pick(r.leasePlan, r.leases...),
 		LogRetention: r.logRetention, LogBudgetBytes: r.logBudgetBytes, UndoStepEntries: r.undoStepEntries, SnapshotPieceBytes: r.pieceBytes,
 		Watermark: p.watermark[:],
 		Traffic:   func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: p.name} },
+	}
+	if r.damaging {
+		c.MemoryBytes = damagedMemoryBytes
 	}
 	for _, near := range r.nodes[p.region()] {
 		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
@@ -134,6 +149,7 @@ func (r *run) kill(p *process, powerLoss bool) {
 		Start: r.world.Now(), End: r.world.Now(), Kind: history.Crash, Target: p.name,
 	})
 	r.clients.abandon(p)
+	p.diedRuling = p.rules()
 	synced := p.disk.synced()
 	r.end(p)
 	if powerLoss {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -46,12 +47,16 @@ func (d *disk) setFree(bytes uint64) {
 func (d *disk) synced() *vfs.MemFS { return d.files.CrashClone(vfs.CrashCloneCfg{}) }
 
 // mount shows every operation to watch, before it is made.
-func (d *disk) mount(watch func(errorfs.Op)) vfs.FS {
+func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
+	d := p.disk
 	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		watch(op)
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
 			return errorfs.ErrInjected
+		}
+		if op.Kind == errorfs.OpFileReadAt && slices.ContainsFunc(p.unreadable, func(part string) bool { return strings.Contains(op.Path, part) }) {
+			return syscall.EIO
 		}
 		return d.findRoom(op)
 	}))

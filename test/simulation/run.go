@@ -24,6 +24,10 @@ import (
 // recoveryLimit is how long the cluster may take over anything once no fault is left.
 const recoveryLimit = 90 * time.Second
 
+// The seeds from firstDamagingSeed up to twice that have damaged disks too. Their nodes are smaller and their documents
+// larger, which would change the runs of all the seeds that are kept.
+const firstDamagingSeed = 1_000_000_000
+
 var regions = [...]pb.Region{pb.East, pb.West}
 
 // Result is what one run showed.
@@ -67,6 +71,7 @@ type run struct {
 	active int
 	// diskLost says which regions have lost a disk. One more might take the last copy of a write.
 	diskLost map[pb.Region]bool
+	harm     map[pb.Region]*harm
 	// destroyed is the machine that each region has lost for good, if any.
 	destroyed map[pb.Region]*process
 	// regionLost is the region that has lost all its disks, if one has.
@@ -76,7 +81,11 @@ type run struct {
 
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
-	r := newRun(seed, logs, drawSetting)
+	r := newRun(seed, logs, func(plan *rand.Rand) setting {
+		s := drawSetting(plan)
+		s.damaging = seed >= firstDamagingSeed && seed < 2*firstDamagingSeed
+		return s
+	})
 	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
 	ordeals := []func(){r.suffer}
 	if plan := rand.New(rand.NewPCG(seed, 43)); !r.twoSites && plan.IntN(2) == 0 {
@@ -110,7 +119,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.reconcile, r.checkCopies, r.checkCredentials, r.observe, judge)
+		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile, r.checkCopies, r.checkCredentials, r.observe, judge)
 	}
 	for _, part := range parts {
 		if part(); len(r.errs) > 0 {
@@ -124,7 +133,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
-		truth: newTruth(),
+		truth: newTruth(), harm: map[pb.Region]*harm{},
 		fences: fences{
 			ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
 			ruled: map[pb.Region][]ripening{}, absentIn: map[pb.Region]uint64{},
@@ -192,6 +201,7 @@ func (r *run) suffer() {
 	r.planBlowsAtLeaders(rand.New(rand.NewPCG(r.seed, 3)))
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
+	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
 	r.world.Run(r.duration)
 	r.calmDown()
 }

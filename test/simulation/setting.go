@@ -28,6 +28,9 @@ type setting struct {
 	// vouchAfter is zero unless the operator has given the standing word that no disk is ever an old copy.
 	vouchAfter time.Duration
 
+	// damaging says that the disks damage what they hold.
+	damaging bool
+
 	// charged says that work takes processor time.
 	charged bool
 
@@ -84,6 +87,9 @@ func (s setting) String() string {
 	}
 	if s.vouchAfter != 0 {
 		mode += fmt.Sprintf(", vouching after %v", s.vouchAfter)
+	}
+	if s.damaging {
+		mode += ", damaged disks"
 	}
 	mode += fmt.Sprintf(", leases of %v", s.leases)
 	var kinds []string

@@ -41,6 +41,14 @@ func TestSeeds(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithDamagedDisks(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/2, 1) {
+		list = append(list, firstDamagingSeed+*from+i)
+	}
+	runAll(t, list)
+}
+
 func TestRecoveryUnderLoad(t *testing.T) {
 	first, count, logs := *from, *loaded, slog.DiscardHandler
 	if *replay != 0 {

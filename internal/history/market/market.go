@@ -25,6 +25,8 @@ const (
 type Market struct {
 	// Reconcile has it replay and discard stranded writes, as an operator would.
 	Reconcile bool
+	// Pad makes most documents too large to lie in a store's index, and gives each a PaddingTag.
+	Pad bool
 
 	rand    *rand.Rand
 	prefix  string

@@ -1,7 +1,10 @@
 package market
 
 import (
+	"crypto/sha512"
+	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -85,8 +88,15 @@ func (m *Market) document() []byte {
 	if m.chance(0.01) {
 		return fmt.Appendf(nil, `{"n":%d,"note":"%s"}`, m.serial, strings.Repeat("x", m.rand.IntN(8<<10)))
 	}
+	if m.Pad && m.serial%4 != 0 {
+		sum := sha512.Sum512(fmt.Append(nil, m.serial, m.rand.Uint64()))
+		return fmt.Appendf(nil, `{"n":%d,"pad":"~~%s"}`, m.serial, base64.RawStdEncoding.EncodeToString(sum[:]))
+	}
 	return fmt.Appendf(nil, `{"n":%d}`, m.serial)
 }
+
+// PaddingTag matches the start of a document's padding, which is unique and does not compress.
+var PaddingTag = regexp.MustCompile(`~~[A-Za-z0-9+/]{12}`)
 
 // repeat sends an acknowledged write again, perhaps long after, and sometimes with its key misused.
 func (m *Market) repeat() *pb.Request {

@@ -1,0 +1,277 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/history/market"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// These faults damage every replica, over and over, and amid the run's other faults. Each leaves whatever it hits intact
+// somewhere in the region. So nothing is excused: the run must end as any other does, and with no damage left.
+
+const (
+	storeDir = dataDir + "/copies/store"
+	logDir   = dataDir + "/copies/log"
+	// damagedMemoryBytes is so small that checkpoints come many times a second, and most records are in the store.
+	damagedMemoryBytes = 96 << 10
+)
+
+var damageKinds = []faultKind{
+	{"damaged_records", (*fault).damageRecords},
+	{"damaged_index", (*fault).damageIndex},
+	{"damaged_log", (*fault).damageLog},
+	{"unreadable_store", (*fault).unreadableStore},
+	{"ruined_store", (*fault).ruinStore},
+}
+
+// harm is what has been damaged in one region.
+type harm struct {
+	// records has the nodes on which each record was damaged, by its padding's tag.
+	records map[string][]*process
+	// flipped is what became of the latest of those tags.
+	flipped [][]byte
+	// entries are the bodies of the records that were damaged in some node's log.
+	entries map[string]bool
+	// ruined is the one node on which anything may be damaged. Then no record is damaged on any other.
+	ruined *process
+}
+
+// planDamage has its own random numbers, as planBadLinks has.
+func (r *run) planDamage(plan *rand.Rand) {
+	if !r.damaging {
+		return
+	}
+	for at := between(plan, time.Second, 3*time.Second); at < r.duration; at += between(plan, 0, r.faultGap) {
+		r.schedule(plan, at, pick(plan, damageKinds...))
+	}
+}
+
+// mayHarm returns nil if the region has lost a disk. Otherwise it will lose none from now on, but for all at once.
+func (f *fault) mayHarm() *harm {
+	if f.harm[f.region] == nil && !f.diskLost[f.region] {
+		f.harm[f.region], f.diskLost[f.region] = &harm{records: map[string][]*process{}, entries: map[string]bool{}}, true
+	}
+	return f.harm[f.region]
+}
+
+// restartSome lets a start be the first to meet the damage: on no node, on one, or on all.
+func (f *fault) restartSome() {
+	f.lasts = min(f.lasts, time.Second)
+	if nodes := pick(f.rand, nil, nil, []*process{f.victim}, f.nodes[f.region]); len(nodes) > 1 {
+		f.killRegion()
+	} else {
+		f.down(nodes...)
+	}
+}
+
+func (p *process) files(dir string) (paths []string) {
+	names, _ := p.disk.files.List(dir) // a node that has never started has none
+	slices.Sort(names)
+	for _, name := range names {
+		if len(p.contents(path.Join(dir, name))) > 0 {
+			paths = append(paths, path.Join(dir, name))
+		}
+	}
+	return paths
+}
+
+func (p *process) contents(path string) []byte {
+	data, _ := p.disk.files.UnsafeGetFileDataBuffer(path) // a file that is gone holds nothing
+	return data
+}
+
+func (f *fault) spoil(p *process, path string, damage func(data []byte)) {
+	if err := enginetest.Spoil(p.disk.files, path, damage); err != nil {
+		f.failf("damaging %s on %s: %w", path, p.name, err)
+	}
+}
+
+// damageRecords flips a bit in a few records on every node, wherever its store has them. Each is one that three
+// stores have, and is hit on two at most. A run of a log holds many records, and a dozen flips in it might leave
+// nothing that its checksum could vouch for. So no more are made until the last have left the disks.
+func (f *fault) damageRecords() {
+	h := f.mayHarm()
+	if h == nil || h.ruined != nil {
+		return
+	}
+	tags, holders := map[*process][]string{}, map[string]int{}
+	for _, p := range f.nodes[f.region] {
+		for _, path := range p.files(storeDir) {
+			if slices.ContainsFunc(h.flipped, func(text []byte) bool { return bytes.Contains(p.contents(path), text) }) {
+				return
+			}
+			tags[p] = append(tags[p], market.PaddingTag.FindAllString(string(p.contents(path)), -1)...)
+		}
+		slices.Sort(tags[p])
+		tags[p] = slices.Compact(tags[p])
+		for _, tag := range tags[p] {
+			holders[tag]++
+		}
+	}
+	f.note(f.kind, f.region.Name())
+	h.flipped = nil
+	for _, p := range f.nodes[f.region] {
+		for range min(len(tags[p]), 3) {
+			if tag := pick(f.rand, tags[p]...); holders[tag] >= 3 && len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
+				h.records[tag] = append(h.records[tag], p)
+				flipped := []byte(tag)
+				flipped[len(h.records[tag])] ^= 0x80
+				h.flipped = append(h.flipped, flipped)
+				f.replace(p, []byte(tag), flipped)
+			}
+		}
+	}
+	f.restartSome()
+}
+
+func (f *fault) replace(p *process, text, with []byte) {
+	for _, path := range p.files(storeDir) {
+		f.spoil(p, path, func(data []byte) { copy(data, bytes.ReplaceAll(data, text, with)) })
+	}
+}
+
+// damageIndex damages, on every node, files that are kept twice. Half the nodes keep the mirrors whole, and half the originals.
+func (f *fault) damageIndex() {
+	f.note(f.kind, f.region.Name())
+	for i, p := range f.nodes[f.region] {
+		paths := p.files(storeDir)
+		for _, mirror := range paths {
+			if original, isMirror := strings.CutSuffix(mirror, ".mirror"); isMirror && slices.Contains(paths, original) && f.chance(0.3) {
+				f.mangle(p, [...]string{original, mirror}[i%2])
+			}
+		}
+	}
+	f.restartSome()
+}
+
+// mangle flips a bit of a file, or zeroes a sector, or all of it.
+func (f *fault) mangle(p *process, path string) {
+	f.spoil(p, path, func(data []byte) {
+		at := f.rand.IntN(len(data))
+		data[at] ^= 1 << f.rand.IntN(8)
+		clear(pick(f.rand, nil, data[at&^511:min(at&^511+512, len(data))], data))
+	})
+}
+
+// ruinStore damages any of one node's files, mirrors and all.
+func (f *fault) ruinStore() {
+	h := f.mayHarm()
+	if h == nil || len(h.records)+len(h.entries) > 0 {
+		return
+	}
+	if h.ruined == nil {
+		h.ruined = f.victim
+	}
+	f.note(f.kind, h.ruined.name)
+	for _, path := range slices.Concat(h.ruined.files(storeDir), h.ruined.files(logDir)) {
+		if f.chance(0.4) {
+			f.mangle(h.ruined, path)
+		}
+	}
+	f.victim = h.ruined
+	f.restartSome()
+}
+
+// damageLog flips a bit in a record of every node's Raft log. Each is one that two other nodes have too, and keep.
+func (f *fault) damageLog() {
+	h := f.mayHarm()
+	if h == nil || h.ruined != nil {
+		return
+	}
+	f.note(f.kind, f.region.Name())
+	holders := map[string]int{}
+	for _, p := range f.nodes[f.region] {
+		for body := range p.logRecords() {
+			holders[body]++
+		}
+	}
+	for _, p := range f.nodes[f.region] {
+		records := p.logRecords()
+		var bodies []string
+		for body := range records {
+			if holders[body] >= 3 && !h.entries[body] {
+				bodies = append(bodies, body)
+			}
+		}
+		if slices.Sort(bodies); len(bodies) > 0 {
+			body := pick(f.rand, bodies...)
+			h.entries[body] = true
+			f.spoil(p, records[body].path, func(data []byte) { data[records[body].offset+f.rand.IntN(len(body))] ^= 1 << f.rand.IntN(8) })
+		}
+	}
+	f.restartSome()
+}
+
+type placeInFile struct {
+	path   string
+	offset int
+}
+
+// logRecords steps through a node's log by the records' lengths, and returns where each body lies.
+func (p *process) logRecords() map[string]placeInFile {
+	const header = 12
+	records := map[string]placeInFile{}
+	for _, path := range p.files(logDir) {
+		for data, offset := p.contents(path), 0; offset+header < len(data); {
+			size := int(binary.LittleEndian.Uint32(data[offset+8:]))
+			if offset += header; size == 0 || size > len(data)-offset {
+				break
+			}
+			records[string(data[offset:offset+size])] = placeInFile{path, offset}
+			offset += size
+		}
+	}
+	return records
+}
+
+// unreadableStore has one node's disk, or all a region's, fail the reads of some segments for a while.
+func (f *fault) unreadableStore() {
+	victims := pick(f.rand, []*process{f.victim}, f.nodes[f.region])
+	f.note(f.kind, f.region.Name(), "nodes", len(victims))
+	for _, p := range victims {
+		// Segments are numbered in order, so a digit picks a tenth of them, and ".seg" all with their mirrors.
+		part := pick(f.rand, ".seg", "1.seg", "4.seg", "7.seg")
+		p.unreadable = append(p.unreadable, part)
+		f.later(f.lasts, func() {
+			p.unreadable = slices.Delete(p.unreadable, slices.Index(p.unreadable, part), slices.Index(p.unreadable, part)+1)
+		})
+	}
+	if f.chance(0.3) {
+		f.restartSome()
+	}
+}
+
+// checkRepaired restarts one node after another, so that each checks all its files, and demands that no damage is left.
+func (r *run) checkRepaired() {
+	if !r.damaging {
+		return
+	}
+	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
+		r.kill(p, false)
+		r.revive(p)
+		r.world.Run(3 * time.Second)
+		r.await("every copy's recovery", r.allReady)
+	}
+	r.await("the repair of all damage", r.allRepaired)
+	r.awaitRest("the restarts")
+}
+
+func (r *run) allRepaired() error {
+	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
+		for _, c := range p.core.Vitals().Copies {
+			if c.Damaged > 0 || c.Held {
+				return fmt.Errorf("group %d on %s has %d damaged values, of which these are lost: %v", c.ID, p.name, c.Damaged, c.Lost)
+			}
+		}
+	}
+	return nil
+}
