@@ -1,125 +1,222 @@
 package faults
 
 import (
+	"bytes"
+	"crypto/sha512"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
 	"strings"
-	"sync"
-	"time"
+	"testing"
 
-	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/system/shm"
-	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/test/harness"
 )
 
-// Each fault returns what undoes it; finish calls whatever has not been called. A target is a node,
-// a region or "witness". All of these are safe from any goroutine.
+// shelf is a cluster whose disks hold records that a test can find there and damage.
+type shelf struct {
+	*harness.Cluster
+	t *testing.T
+}
 
-func (r *run) fault(kind, target string, done error, undo ...func() error) func() {
-	r.check(done)
-	r.t.Logf("%7.3fs %s %s", r.Now().Seconds(), kind, target)
-	end := r.Fault(kind, target)
-	once := sync.OnceFunc(func() {
-		end()
-		r.t.Logf("%7.3fs end of %s %s", r.Now().Seconds(), kind, target)
-		for _, step := range undo {
-			r.check(step())
+var (
+	eastNodes, westNodes = []string{"east-0", "east-1", "east-2"}, []string{"west-0", "west-1", "west-2"}
+	shelved              = []string{"a", "b", "c", "d"}
+)
+
+// scrambled returns a document that does not compress.
+func scrambled(key string, size int) string {
+	var text []byte
+	for len(text) < size {
+		sum := sha512.Sum512(fmt.Append(nil, key, len(text)))
+		text = base64.RawURLEncoding.AppendEncode(text, sum[:])
+	}
+	return `"` + string(text) + `"`
+}
+
+func document(key string) string { return scrambled(key, 80) }
+
+func recordPath(key string) string { return "/v1/tenants/acme/records/" + key }
+
+func startShelf(t *testing.T) *shelf {
+	t.Parallel()
+	s := &shelf{harness.Start(t, local.Options{Shards: 1, Memory: "256MiB", ManualFailover: true}), t}
+	s.Must(s.Do("east-0", http.MethodPut, "/v1/tenants/acme", `{"home":"east"}`).OK())
+	return s
+}
+
+func (s *shelf) put(key, document string, headers ...string) {
+	s.t.Helper()
+	harness.Eventually(s.t, "a put of "+key, func() error { return s.Do("east-0", http.MethodPut, recordPath(key), document, headers...).OK() })
+}
+
+// stock writes the records, and then others until the nodes have saved them in their stores.
+func (s *shelf) stock(nodes ...string) {
+	for _, key := range shelved {
+		s.put(key, document(key))
+	}
+	for i := 0; slices.ContainsFunc(nodes, func(node string) bool { return len(s.places(node, "*.seg", "d")) == 0 }); i++ {
+		if s.put(fmt.Sprint("ballast", i), scrambled(fmt.Sprint(i), 200<<10)); i > 2000 {
+			s.t.Fatal("the records never reached the stores")
 		}
+	}
+}
+
+type place struct {
+	path   string
+	offset int
+}
+
+// places returns where a node's files hold a record's document.
+func (s *shelf) places(node, pattern, key string) (found []place) {
+	text := []byte(document(key))[10:50]
+	for _, path := range files(s.Node(node).Data, pattern) {
+		content, _ := os.ReadFile(path) // a running node deletes files
+		for from := 0; bytes.Contains(content[from:], text); from++ {
+			from += bytes.Index(content[from:], text)
+			found = append(found, place{path, from})
+		}
+	}
+	return found
+}
+
+// flip damages a record wherever some files of a node hold it.
+func (s *shelf) flip(node, pattern, key string) {
+	s.t.Helper()
+	places := s.places(node, pattern, key)
+	if len(places) == 0 {
+		s.t.Fatalf("%s has record %s in no %s", node, key, pattern)
+	}
+	for _, p := range places {
+		file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+		s.Must(err)
+		_, err = file.WriteAt([]byte{document(key)[10] ^ 1}, int64(p.offset))
+		s.Must(errors.Join(err, file.Close()))
+	}
+}
+
+// holds waits until each node answers with these records, and fails at once if one says that a record is something else.
+func (s *shelf) holds(nodes []string, keys ...string) {
+	s.t.Helper()
+	for _, node := range nodes {
+		for _, key := range keys {
+			harness.Eventually(s.t, node+" answers for "+key, func() error {
+				answer := s.Do(node, http.MethodGet, recordPath(key), "")
+				if answer.Status == http.StatusNotFound || answer.Status == http.StatusOK && strings.TrimSpace(answer.Body) != document(key) {
+					s.t.Fatalf("%s answered a read of %s with %d %s", node, key, answer.Status, answer.Body)
+				}
+				return answer.OK()
+			})
+		}
+	}
+}
+
+func (s *shelf) reports(node, metric string) {
+	s.t.Helper()
+	harness.Eventually(s.t, node+" reports "+metric, func() error {
+		if answer := s.Do(node, http.MethodGet, "/metrics", ""); !strings.Contains(answer.Body, "\n"+metric+"\n") {
+			return errors.New("it does not")
+		}
+		return nil
 	})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.undos = append(r.undos, once)
-	return once
 }
 
-func (r *run) check(err error) {
-	if err != nil {
-		r.t.Error(err)
+func TestThreeReplicasWithThreeFlippedBitsLoseNothingInACut(t *testing.T) {
+	s := startShelf(t)
+	s.Must(s.Cut())
+	s.stock(eastNodes...)
+	for i, node := range eastNodes {
+		s.flip(node, "*.seg*", shelved[i])
 	}
+	s.holds(eastNodes, shelved...)
+	s.Must(s.Heal())
+	s.put("last", document("last"), "Homeport-Durability", "both")
+	s.holds(westNodes, shelved...)
 }
 
-func (r *run) nodes(target string) []string {
-	var names []string
-	for _, node := range r.layout.Nodes() {
-		if node.Name == target || strings.HasPrefix(node.Name, target+"-") {
-			names = append(names, node.Name)
+func TestThreeLogsWithThreeFlippedBitsLoseNothing(t *testing.T) {
+	s := startShelf(t)
+	s.Must(s.Cut())
+	for _, key := range shelved {
+		s.put(key, document(key))
+	}
+	harness.Eventually(t, "every log has the last", func() error {
+		if slices.ContainsFunc(eastNodes, func(node string) bool { return len(s.places(node, "*.log", "d")) == 0 }) {
+			return errors.New("one does not")
+		}
+		return nil
+	})
+	s.Must(s.Kill("east"))
+	for i, node := range eastNodes {
+		s.flip(node, "*.log", shelved[i])
+	}
+	s.Must(errors.Join(s.Start("east"), s.Heal()))
+	s.holds(eastNodes, shelved...)
+}
+
+// Every node loses a manifest and every file of its index, but not their mirrors. West has nothing to make up for it.
+func TestAnIndexThatIsDamagedOnEveryNodeLosesNothing(t *testing.T) {
+	s := startShelf(t)
+	s.Must(s.Cut())
+	s.stock(eastNodes...)
+	s.Must(s.Kill("east"))
+	for _, node := range eastNodes {
+		for _, path := range slices.Concat(files(s.Node(node).Data, "MANIFEST-0"), files(s.Node(node).Data, "*.seg.mirror")) {
+			s.Must(os.WriteFile(strings.TrimSuffix(path, ".mirror"), []byte("rubbish"), 0o600))
 		}
 	}
-	return names
+	s.Must(errors.Join(s.Start("east"), s.Heal()))
+	s.holds(eastNodes, shelved...)
 }
 
-func (r *run) crash(kind, target string, done error) (restart func()) {
-	for _, node := range r.nodes(target) {
-		r.Fault(history.Crash, node)()
+// A folder in a segment's place opens, and then fails every read.
+func TestSegmentsThatTheDiskWillNotReadAreFetchedFromTheOtherRegion(t *testing.T) {
+	s := startShelf(t)
+	s.stock(eastNodes...)
+	s.put("last", document("last"), "Homeport-Durability", "both")
+	s.Must(s.Kill("east"))
+	for _, node := range eastNodes {
+		for _, p := range s.places(node, "*.seg", "a") {
+			s.Must(errors.Join(os.RemoveAll(p.path), os.Mkdir(p.path, 0o700)))
+		}
 	}
-	return r.fault(kind, target, done, func() error { return r.cluster.Start(target) })
-}
-
-func (r *run) kill(target string) (restart func()) {
-	return r.crash("kill", target, r.cluster.Kill(target))
-}
-
-// powerOff is kill for machines that reboot, and so cannot prove that their disks are current.
-func (r *run) powerOff(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, func(node string) error { return shm.Forget(r.cluster.Node(node).Data) })
-	return r.crash("power_off", target, nil)
-}
-
-// wipe kills the target and empties its disks.
-func (r *run) wipe(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, r.cluster.Wipe)
-	return r.crash("wipe", target, nil)
-}
-
-func (r *run) saveDisks(target string) { r.each(target, r.cluster.SaveDisk) }
-
-// rollBack kills the target and gives it the disks that were saved.
-func (r *run) rollBack(target string) (restart func()) {
-	r.check(r.cluster.Kill(target))
-	r.each(target, r.cluster.RestoreDisk)
-	return r.crash("roll_back", target, nil)
-}
-
-func (r *run) each(target string, do func(node string) error) {
-	for _, node := range r.nodes(target) {
-		r.check(do(node))
-	}
-}
-
-func (r *run) pause(target string) (resume func()) {
-	return r.fault("pause", target, r.cluster.Pause(target), func() error { return r.cluster.Resume(target) })
-}
-
-func (r *run) unblock(from, to string) func() error {
-	return func() error { return r.cluster.Unblock(from, to) }
-}
-
-// block silences one direction.
-func (r *run) block(from, to string) (heal func()) {
-	return r.fault("block", from+" to "+to, r.cluster.Block(from, to), r.unblock(from, to))
-}
-
-func (r *run) cut() (heal func()) {
-	return r.fault(history.Cut, "", r.cluster.Cut(), r.unblock("east", "west"), r.unblock("west", "east"))
-}
-
-// isolate cuts a region from the other and from the witness.
-func (r *run) isolate(region string) (heal func()) {
-	return together(r.cut(), r.block(region, "witness"), r.block("witness", region))
-}
-
-func together(undos ...func()) func() {
-	return func() {
-		for _, undo := range undos {
-			undo()
+	s.Must(s.Start("east"))
+	s.put("a", document("a"), "If-Match", "*")
+	s.holds(eastNodes, shelved...)
+	for _, node := range eastNodes {
+		s.reports(node, "homeport_values_damaged 0")
+		if !s.Running(node) {
+			t.Fatalf("%s has stopped", node)
 		}
 	}
 }
 
-// loseDisks allows a region a loss window, until end is called.
-func (r *run) loseDisks(region pb.Region) (end func()) {
-	return r.Fault(history.LostDisks, region.Name())
+func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) {
+	s := startShelf(t)
+	everyNode := slices.Concat(eastNodes, westNodes)
+	s.stock(everyNode...)
+	for _, node := range everyNode {
+		s.flip(node, "*.seg*", "a")
+	}
+	for _, method := range []string{http.MethodPut, http.MethodGet} {
+		harness.Eventually(t, "a clear refusal", func() error {
+			answer := s.Do("east-1", method, recordPath("a"), map[string]string{http.MethodPut: "1"}[method], "If-Match", "*")
+			if answer.Status != http.StatusServiceUnavailable {
+				t.Fatalf("a %s was answered with %d %s", method, answer.Status, answer.Body)
+			}
+			if !strings.Contains(answer.Body, "is damaged") {
+				return errors.New(answer.Body)
+			}
+			return nil
+		})
+	}
+	s.holds(everyNode, "b", "c", "d")
+	if said, _ := harness.Run(t, "status", "--cluster", s.LayoutPath()); !strings.Contains(said, "damaged-data.md") || !strings.Contains(said, `record "a" of tenant acme`) {
+		t.Fatalf("the status does not name the record and the runbook:\n%s", said)
+	}
+	s.put("a", document("a"), "Homeport-Durability", "both")
+	s.holds(everyNode, shelved...)
 }
-
-// outlastLease sleeps for longer than it takes a lease to lapse and a silent region to be taken over.
-func outlastLease() { time.Sleep(10 * time.Second) }
