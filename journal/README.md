@@ -34,6 +34,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Ready means current](ready-means-current.md): one proof that expires, for probes, reads, lists and alarms
 - [A snapshot outruns the log](a-snapshot-outruns-the-log.md): catching up under load, a shard that does not fit twice, and deletes on a full disk
 - [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
+- [Repair never destroys](repair-never-destroys.md): mending a value by its checksum, and what to do when no replica has it
 
 ## Speed and size
 

@@ -1,0 +1,74 @@
+# Repair never destroys
+
+2027-01-05
+
+## The problem
+
+Until now a replica that met damage erased itself, and was sent a snapshot. That is right only while the other two are whole, and nobody checked.
+
+- With one flipped bit in a different record on each of three replicas, each sender of a snapshot met its own bit and erased itself too. In a cut
+  that lost 40,000 acknowledged records within 3 s, each of them intact on two disks.
+- One bad index page at a start set aside the node's whole store and log, and a disk that was three quarters full then deleted them.
+- A start cut the Raft log off at its first bad record, for all groups.
+- An I/O error ended the process, at the next write that read the file and again at every start.
+- The store's own accounting errors counted as damage, so one bug could have erased all six replicas.
+
+## What a replica needs in order to mend itself
+
+TigerBeetle's replicas are the same byte for byte, so one asks another for a block by its address and checksum. Ours checkpoint and compact when
+they please, and the other region's have other Raft indexes altogether. We weighed three ways. Only the last was built.
+
+| Way | Why not, or why |
+|---|---|
+| Keep the damaged replica until a whole snapshot has arrived | It destroys nothing, but mends nothing either if every sender is damaged somewhere |
+| Fetch a range of keys as of an applied index | The two must agree on an index, a replica that cannot apply cannot reach it, and the other region has no such index |
+| **Fetch a value by its key and its checksum** | The checksum says whether an answer is right. So any replica of any age, history or region may answer, with no leader |
+
+The third needs the checksum to outlive the value, so it moved from behind the value into the index. The paper on protocol-aware recovery keeps
+identifiers apart from data for the same reason. It also needs the index to survive, and no other replica has the same index. So the index and the
+manifest are kept twice on each disk, as ZFS keeps its metadata. That also covers values of 64 bytes or less, which lie in the index.
+
+COSTS
+
+We also thought of correcting single bits from the CRC alone. Once in some 30,000 tries that would "correct" a page of garbage, and give a wrong answer.
+
+## When apply needs the value
+
+Apply must be the same everywhere, so a replica that cannot read what an entry needs is *held*. It drops what it has applied since its last
+checkpoint, stays in Raft, and goes on when the value has come. If the others have overwritten the value meanwhile, it takes a snapshot.
+
+If no replica has the value, all three would be held for ever. We weighed three ways out.
+
+- The leader could read every record before it proposes a write to it. That is simple and safe, but taxes every write with a read and a worker's wake-up,
+  for a fault that may never come.
+- Each replica could give up by itself, and refuse the write. But one that is applying its log again after a restart would refuse a write that it had acknowledged.
+- **The leader commits a *void*,** which tells every replica to skip that one proposal. It may do so only when every member says that it has never applied it. This costs nothing until it is needed.
+
+From then on the leader knows that the record is lost. It refuses conditions on it, and marks other writes to it so that no replica needs to read it.
+
+## What the simulators found
+
+Each of these lost a record, or stopped a shard, in a version that passed all our stories.
+
+- **Erasing for other reasons destroys too.** A replica that missed a restart of its group was erased, as always. It had the only sound copy of a value, which the
+  leader found out 400 ms later. We first kept the deleted files open until the snapshot had come. Another seed then killed the node in between. Now the keys stay on disk, marked as abandoned.
+- **A snapshot replaced a sound copy on a disk that was failing reads for two seconds.** A replica now refuses a snapshot that lacks a value while it cannot read the place where its own would be.
+- **A replica's log may be the only copy.** So one that is not empty refuses such a snapshot until the sender has written the value off.
+- **One checksum covers many records** in a run of the outbox. Three bits in three records failed the same run on all three replicas. Replicas now send what is left of a value,
+  and the asker tries the majority of three, and the ways of splicing two.
+- **A held replica with the best log could not be elected,** because Raft refuses a candidate with a change of members unapplied, and nobody else could be either.
+- **A put over a record that was only unreadable for a moment** left its tenant's size wrong. That now waits a minute, unless all three copies fail their checksum.
+- A start that had to rewrite a manifest's mirror failed on a full disk.
+
+Two mistakes were the tests' own. Bits that we flipped in the simulated disk's memory were gone after a power loss, so the first stories with restarts proved
+nothing. And the first version of the simulator's fault went on flipping bits in values that nobody had read, and in values that only one store had yet, until no
+copy of some was left. It now hits only records that three stores have, and waits until the last flips are gone.
+
+SWEEPS
+
+## What is left
+
+- A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, after a restart or a hold, when the other region has overwritten it.
+- It stops too if both copies of its index are damaged on all three replicas, even in different pages. Nothing is deleted then, but nothing merges the three.
+- A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
+- Damage that nobody reads is found at a start, or within a day by compaction.
