@@ -86,7 +86,7 @@ func (r *Remains) Scan(start, end []byte, visit func(key, value []byte) bool) er
 		}
 		return visit(key, value)
 	})
-	r.note(err)
+	_ = r.note(err)
 	return err
 }
 

@@ -153,7 +153,8 @@ func (s *space) load() (wrong string) {
 	}
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s.lastSegment.Store(number)
-		seg, err := v.segments[number], error(nil)
+		var err error
+		seg := v.segments[number]
 		if seg.file, err = s.openSegment(number); err != nil {
 			seg.file = unopened{s.store.fs, s.segmentPath(number)}
 		}
