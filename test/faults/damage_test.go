@@ -53,13 +53,18 @@ func (s *shelf) put(key, document string, headers ...string) {
 	harness.Eventually(s.t, "a put of "+key, func() error { return s.Do("east-0", http.MethodPut, recordPath(key), document, headers...).OK() })
 }
 
-// stock writes the records, and then others until the nodes have saved them in their stores.
+// stock writes the records, and then others until the nodes have them in their stores, and no longer in their Raft logs.
 func (s *shelf) stock(nodes ...string) {
 	for _, key := range shelved {
 		s.put(key, document(key))
 	}
-	for i := 0; slices.ContainsFunc(nodes, func(node string) bool { return len(s.places(node, "*.seg", "d")) == 0 }); i++ {
-		if s.put(fmt.Sprint("ballast", i), scrambled(fmt.Sprint(i), 200<<10)); i > 2000 {
+	for i := 0; slices.ContainsFunc(nodes, func(node string) bool {
+		return len(s.places(node, "*.seg", "d")) == 0 || len(s.places(node, "*.log", "d")) > 0
+	}); i++ {
+		for j := range 20 {
+			s.put(fmt.Sprint("ballast", j), scrambled(fmt.Sprint(i, j), 200<<10))
+		}
+		if i > 100 {
 			s.t.Fatal("the records never reached the stores")
 		}
 	}
