@@ -28,7 +28,17 @@ The third needs the checksum to outlive the value, so it moved from behind the v
 identifiers apart from data for the same reason. It also needs the index to survive, and no other replica has the same index. So the index and the
 manifest are kept twice on each disk, as ZFS keeps its metadata. That also covers values of 64 bytes or less, which lie in the index.
 
-COSTS
+That is not cheap. These are from `go test ./internal/core/engine/segments -run none -bench Shapes -benchtime 1x -scale 0.15`, before and after.
+The machine was busy, so its timings showed nothing beyond their noise, and are left out.
+
+| Shape | Bytes written for a write | MiB on disk once loaded |
+|---|---|---|
+| orders | 583 → 1,075 | 503 → 570 |
+| small-tenants | 574 → 707 | 177 → 205 |
+| one-tenant | 1,504 → 2,274 | 341 → 393 |
+| long-keys | 876 → 1,311 | 431 → 684 |
+
+At 3,000 writes a second a node writes 1.5 MB/s more. Parity over the index would cost less, and we did not try it.
 
 We also thought of correcting single bits from the CRC alone. Once in some 30,000 tries that would "correct" a page of garbage, and give a wrong answer.
 
@@ -63,8 +73,6 @@ Each of these lost a record, or stopped a shard, in a version that passed all ou
 Two mistakes were the tests' own. Bits that we flipped in the simulated disk's memory were gone after a power loss, so the first stories with restarts proved
 nothing. And the first version of the simulator's fault went on flipping bits in values that nobody had read, and in values that only one store had yet, until no
 copy of some was left. It now hits only records that three stores have, and waits until the last flips are gone.
-
-SWEEPS
 
 ## What is left
 
