@@ -29,6 +29,8 @@ type readQueue struct {
 	idle    int  // how many more workers may run
 	due     bool // startReads will run soon
 	paced   map[quota.Payer]*pacing
+	// lastWait is how much of its time the last run spent on anything but its reads.
+	lastWait time.Duration
 }
 
 // pacing is a payer whose bulky answers are on their way, and its reads that have come up meanwhile.
@@ -118,10 +120,12 @@ func (r *Router) putBack(reads []reading) {
 
 // runReads makes reads off the loop until one is bulky or the run has taken its time, and puts back the rest.
 func (r *Router) runReads(run []reading, ended func()) {
-	made := 0
+	// On a busy machine a run waits long for its worker, and then for the loop. It may work for as long as the last one
+	// waited, since with one read to a run the queue would never empty.
+	made, handedOver, mayTake := 0, r.m.Now(), max(runTime, r.reads.lastWait)
 	r.m.Go(func() {
 		began := r.m.Now()
-		for until := began.Add(runTime); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
+		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]
 			read.response, read.answer = read.shard.Read(read.request)
 			read.size, read.took = read.response.SizeVT(), r.m.Now().Sub(began)
@@ -132,7 +136,9 @@ func (r *Router) runReads(run []reading, ended func()) {
 			r.pace(last.payer, last.size)
 		}
 		r.putBack(run[made:])
+		r.reads.lastWait = r.m.Now().Sub(handedOver)
 		for _, read := range run[:made] {
+			r.reads.lastWait -= read.took
 			r.Usage.Charge(read.payer, read.took)
 			if !read.job.answered() {
 				r.consider(read.job, read.shard, read.response, read.answer)
