@@ -170,3 +170,13 @@ func (b block) holds(test func(payload) bool) bool {
 	}
 	return false
 }
+
+func (b block) deletions() (n int) {
+	b.holds(func(p payload) bool {
+		if p.deleted() {
+			n++
+		}
+		return false
+	})
+	return n
+}

@@ -3,6 +3,8 @@ package segments
 import (
 	"bytes"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
@@ -38,6 +40,8 @@ func (s *space) save(changes engine.Changes) error {
 	}
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
 
+	from.readAhead(changes)
+
 	var page, count int
 	var section []byte
 	for key, value := range changes.Pairs {
@@ -60,6 +64,30 @@ func (s *space) save(changes engine.Changes) error {
 	return s.conclude(c.draft)
 }
 
+// readAhead has the kernel start reading all the blocks that a checkpoint will need and that are not in memory. The
+// checkpoint would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
+func (v *version) readAhead(changes engine.Changes) {
+	var end []byte // of the last page that was asked for
+	for key := range changes.Pairs {
+		if bytes.Compare(key, end) >= 0 {
+			i := v.pageOf(key)
+			v.prefetch(v.pages[i].delta)
+			if end = v.span(i).End; v.pages[i].locates {
+				v.prefetch(v.pages[i].base)
+			}
+		}
+	}
+}
+
+// prefetch takes a handle that may be nil. It is only a hint, so a failure is left for the read to meet.
+func (v *version) prefetch(h *handle) {
+	if h != nil && h.resident() == nil {
+		if f, open := v.segments[h.at.segment].file.(vfs.File); open {
+			_ = f.Prefetch(int64(h.at.offset), int64(h.at.size))
+		}
+	}
+}
+
 // revise adds a page to the draft, with the changes that have been gathered for it.
 //
 // It writes a new delta as long as all the page's deltas together have cost less than its base. Nobody knows how
@@ -78,7 +106,8 @@ func (c *checkpoint) revise(index int) {
 
 	// A base whose values are all inline has none to release. So pages of idempotency records are seldom read.
 	var base block
-	if rewrites || p.locates {
+	deletes := changes.holds(payload.deleted)
+	if rewrites || p.locates || deletes {
 		base, err = c.from.peek(p.base, &c.baseBuffer)
 		c.check(err)
 	}
@@ -88,7 +117,9 @@ func (c *checkpoint) revise(index int) {
 	if drops {
 		base, delta = c.drop(base, delta), nil
 	}
-	if delta = c.amend(base, delta, changes); rewrites {
+	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the rule
+	// above. It would count as live for ever, and every list would have to go through it.
+	if delta = c.amend(base, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
 		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
 	} else {
 		c.releaseBlock(p.delta)

@@ -382,3 +382,24 @@ func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
 		}
 	}
 }
+
+// everyNth returns changes that give some keys one value, or delete them if that is nil.
+func everyNth(first, end, step int, value []byte) engine.Changes {
+	return engine.Changes{Bytes: (end - first) / step * len(value), Pairs: func(yield func(key, value []byte) bool) {
+		for n := first; n < end && yield(fmt.Appendf(nil, "kesr%08d", n), value); n += step {
+		}
+	}}
+}
+
+func TestPagesWhoseKeysAreAllDeletedLeaveTheIndex(t *testing.T) {
+	for _, value := range [][]byte{[]byte("an inline value"), make([]byte, 200)} {
+		s := newSubject(t, 1, vfs.NewMem())
+		const keys = 20_000
+		s.must(s.space.Save(everyNth(0, keys, 1, value)))
+		pages := len(s.space.current.Load().pages)
+		s.must(s.space.Save(everyNth(0, keys, 1, nil)))
+		if v := s.space.current.Load(); pages < 2 || len(v.pages) > 1 || v.live > 0 {
+			t.Errorf("of %d pages, %d are left, and %d bytes count as live", pages, len(v.pages), v.live)
+		}
+	}
+}

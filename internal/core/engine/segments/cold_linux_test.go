@@ -1,0 +1,35 @@
+package segments
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/core/engine"
+)
+
+// BenchmarkColdCheckpoint saves a thousandth of a million keys, evenly spread, while no cache has the index.
+func BenchmarkColdCheckpoint(b *testing.B) {
+	e, err := Open(engine.Config{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 64 << 20, UnsavedBytes: 8 << 20, Log: slog.Default()})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer e.Close()
+	s := e.(*Store).space(spaceID)
+	save := func(first, step int) {
+		if err := s.Save(everyNth(first, 1_000_000, step, make([]byte, 100))); err != nil {
+			b.Fatal(err)
+		}
+	}
+	save(0, 1)
+	for i := 0; b.Loop(); i++ {
+		b.StopTimer()
+		for _, seg := range s.current.Load().segments {
+			_ = unix.Fadvise(int(seg.file.(vfs.File).Fd()), 0, 0, unix.FADV_DONTNEED)
+		}
+		b.StartTimer()
+		save(i, 1000)
+	}
+}
