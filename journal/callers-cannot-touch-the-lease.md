@@ -42,6 +42,7 @@ reading of the clock, sets no rate, and does nothing while the process keeps up.
 The first row is `go test ./internal/machine/process -run NONE -bench InAFlood -cpu 2 -benchtime 5x`, on a busy machine.
 
 **What it does not cover.** Work that a caller starts, and that then runs for long without touching its socket, is not stopped. The rule keeps the lease; it does not keep honest callers fast.
+The simulator does not model it: a simulated machine under load runs all its events in order on one core, so its heartbeats can still be late.
 
 ## What we got wrong
 

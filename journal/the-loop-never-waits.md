@@ -49,6 +49,13 @@ largest document, so a tenant with small ones is never held for what it cannot d
 
 A tenant could also have any number of dictionaries trained, and each stayed in memory. A node now keeps 128. They stay on the disk, at one for each 128 MiB that was written at most.
 
+## Checkpoints beyond memory
+
+A checkpoint read each page's blocks when it came to that page, one after another. It now first asks the kernel for all of them, which needs no threads and no memory of ours.
+With a cold index of a million keys, a checkpoint of a thousand took 169 to 198 ms before and 34 to 45 ms after, in three runs each of `go test ./internal/core/engine/segments -run NONE -bench ColdCheckpoint -benchtime 10x`.
+
+A page was rewritten once its deltas had cost as much as its base. A deletion is shorter than the entry that it hides, so after deleting all of 20,000 keys, all 625 pages were still there. A page is now also rewritten when half its keys are deleted.
+
 ## What we got wrong
 
 - **A node that never waits never looks dead.** A read that hung used to silence the node, and the others elected a new leader. Now the leader has to notice that itself: it steps down when a job has run for 1.5 seconds.
@@ -59,4 +66,4 @@ A tenant could also have any number of dictionaries trained, and each stayed in 
 ## Not measured
 
 The case that showed the wait for checkpoints had 4 million keys and a process held to 896 MiB. It was not run again. With a million keys, 4,000 updates a second and the kernel's cache dropped twice a second, the old code did not
-fall behind either. (Once every write read what it replaces, that load had a write p99 of 34 ms on the loop and 20 ms on workers, in one run each.) A checkpoint still reads its pages' bases one at a time, so such a load should now be refused in part, where it used to cost the lease.
+fall behind either. (Once every write read what it replaces, that load had a write p99 of 34 ms on the loop and 20 ms on workers, in one run each.) Nothing was done about the memory that a million small tenants take.
