@@ -37,6 +37,26 @@ var repairMutants = []mutant{
 		[]edit{{"replica/hold.go", "g.keys.Rewind()\n\tg.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied", "g.keys.Rewind()"}},
 		catcher{"internal/core/replica", "TestRandomDamage"},
 	},
+	{
+		"repair: make void a write that may have been acknowledged",
+		[]edit{{"replica/void.go", "g.sound && j.failedOn.index > max(g.shown, g.floor.index)", "g.sound"}},
+		catcher{"internal/core/replica", "TestAWriteThatWasEverAppliedIsNeverMadeVoid"},
+	},
+	{
+		"repair: delete the keys of a replica that is left behind",
+		[]edit{{"replica/erase.go", "g.giveUp(why, !g.unplaced())", "g.giveUp(why, false)"}},
+		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
+	},
+	{
+		"repair: undo a write over a lost record",
+		[]edit{{"ownership/meet.go", ", a.IrreversibleAt)", ")"}},
+		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
+	},
+	{
+		"repair: drop the entries beyond a gap that cannot be filled",
+		[]edit{{"replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.Tail))", ""}},
+		catcher{"internal/core/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},
+	},
 }
 
 func init() { mutants = append(mutants, repairMutants...) }

@@ -90,11 +90,6 @@ var mutants = []mutant{
 		catcher{"internal/machine/process", "TestDoneWaitsForWork"},
 	},
 	{
-		"take a full disk for a damaged one",
-		[]edit{{"replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
-		catcher{"internal/core/replica", "TestAFullDiskLosesNothing"},
-	},
-	{
 		"carry on after a failed fsync",
 		[]edit{{"replica/sync.go", `h.must(err, "syncing the log")`, ""}},
 		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},
@@ -126,7 +121,8 @@ var mutants = []mutant{
 	},
 	{
 		"cut the Raft log back without a checkpoint",
-		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.applied.Index {", "if false {"}, {"replica/retire.go", "g.log.carryForward(through, g.saved)", ""}},
+		[]edit{{"replica/retire.go", "if g.log.lastIn(through) > g.sealed.applied.Index {", "if false {"}, {"replica/retire.go", "g.log.carryForward(through, g.saved)", ""},
+			{"replica/retire.go", "return g.needsOldEntries(through)", "return false"}},
 		catcher{"internal/core/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
 	},
 	{

@@ -298,6 +298,7 @@ type list struct {
 	group    *Group
 	status   Status
 	length   int
+	needs    []byte // a key that it reads for each value that it adds, if set
 	fresh    []string
 	waiting  []string // for Settle, if the cluster is lazy
 	proposed map[string]bool
@@ -351,6 +352,11 @@ func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
 		}
 		if e.Branch != 0 {
 			value = fmt.Sprintf("branch %x", e.Branch)
+		}
+		if l.needs != nil {
+			if _, err := b.Get(l.needs); err != nil {
+				return err
+			}
 		}
 		if l.cluster.rereads && l.length > 0 {
 			if _, err := b.Get(l.key(len(value) * (l.length + len(l.fresh)) % (l.length + len(l.fresh) + 7))); err != nil {

@@ -17,6 +17,9 @@ import (
 //
 // Any replica may be asked, whatever state it is in. Two logs that have an entry of the same index and term are the
 // same up to there, so the first entry after the gap is all that is needed to tell whose entries are the right ones.
+//
+// The others may have the gap's entries only in their checkpoints, and then it cannot be filled. But this replica may have
+// the only copy of the last entries beyond it. So it sends those along, and a replica whose log they carry on takes them.
 
 // fragment is consecutive entries of a log.
 type fragment struct {
@@ -177,6 +180,7 @@ func (g *Group) fillGap() {
 		request := &replicapb.GapRequest{
 			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, Mark: lastMark(g.applied.Lineage),
 		}
+		request.TailIndex, request.Tail = f.tail()
 		h.gaps.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
 			if s.busy = false; reply != nil && !h.closed && !g.erasing {
 				g.receiveGap(node, f, reply)
@@ -187,20 +191,48 @@ func (g *Group) fillGap() {
 	}
 }
 
-func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
-	var found []*raftpb.Entry
-	var slots []slot
-	for i, encoded := range slices.Backward(reply.Entries) {
-		d := decoder{rest: encoded}
-		e := d.entry(f.first - 1 - uint64(i))
-		if d.bad {
-			return
-		}
-		found, slots = append(found, e), append(slots, slot{e.GetTerm(), location{size: uint32(len(encoded))}})
+// tail encodes as many of the last entries as one message may carry.
+func (f *fragment) tail() (first uint64, encoded [][]byte) {
+	n := len(f.entries)
+	for size := 0; n > 0 && size < inflightBytes; n-- {
+		size += len(f.entries[n-1].GetData())
 	}
-	switch {
-	case len(found) > 0:
-		f.first, f.slots, f.entries = found[0].GetIndex(), append(slots, f.slots...), append(found, f.entries...)
+	for _, e := range f.entries[n:] {
+		encoded = append(encoded, appendEntry(nil, e))
+	}
+	return f.first + uint64(n), encoded
+}
+
+// decodeFragment returns nil if there are no entries, or if one is malformed.
+func decodeFragment(first uint64, encoded [][]byte) *fragment {
+	f := &fragment{first: first}
+	for i, bytes := range encoded {
+		d := decoder{rest: bytes}
+		e := d.entry(first + uint64(i))
+		if d.bad {
+			return nil
+		}
+		f.slots, f.entries = append(f.slots, slot{e.GetTerm(), location{size: uint32(len(bytes))}}), append(f.entries, e)
+	}
+	if len(f.slots) == 0 {
+		return nil
+	}
+	return f
+}
+
+// adoptTail lengthens the log of a replica that has yet to compare logs, as an append from the entries' leader would have.
+func (g *Group) adoptTail(f *fragment) {
+	if l := g.log; f != nil && !g.compared && !g.installing && l.last().before(f.last()) && l.continuation(f) != 0 {
+		l.fragments = append(l.fragments, f)
+		l.join()
+	}
+}
+
+func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
+	slices.Reverse(reply.Entries)
+	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.Entries); {
+	case found != nil:
+		f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
 		g.gapSearch.lacking = nil
 		g.log.join()
 		g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
@@ -230,6 +262,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
+		g.adoptTail(decodeFragment(request.TailIndex, request.Tail))
 		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.Commit)
 	}
 	h.offLoop(func() error {

@@ -187,6 +187,35 @@ func TestThreeLogsThatAreDamagedInDifferentEntriesMendEachOther(t *testing.T) {
 	}
 }
 
+// b alone is left with the last entry. It lies beyond a gap, whose entry the others have only in their stores.
+func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
+	c := running(t, 3, 1)
+	a, b, behind := c.node("a"), c.node("b"), c.node("c")
+	c.checkpoint()
+	for c.write(1); len(c.history[0][len(c.history[0])-1]) < 100; {
+		c.write(1)
+	}
+	gap := len(c.history[0]) - 1
+	c.write(1)
+	c.settle()
+	for _, n := range []*node{a, behind} {
+		g := n.lists[0].group
+		n.m.Post(func() { n.host.save(g) })
+		c.Run(time.Second)
+		g.log.restartAt(g.log.last())
+	}
+	c.write(1)
+	c.settle()
+	old := a.copyOfDisk()
+	c.isolate(behind)
+	c.write(1)
+	c.powerCycle(func() {
+		a.disk = old
+		c.spoilValue(b, logFolder, 0, gap)
+	})
+	c.mended()
+}
+
 // The log has entries 2 and 3 of term 1, then loses the record by which term 2 replaced the third, and has the fourth.
 func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 	fs := vfs.NewMem()
@@ -263,6 +292,40 @@ func TestASnapshotCarriesDamageAndTakesNothingSoundAway(t *testing.T) {
 			t.Fatalf("one value that nobody has cost %s more than itself\n%s", n.name, c)
 		}
 	}
+}
+
+// The last value is acknowledged, and lies only in the logs. To apply it again takes a value that no disk will read.
+func TestAWriteThatWasEverAppliedIsNeverMadeVoid(t *testing.T) {
+	c := stored(t, 1)
+	c.write(1)
+	c.settle()
+	for _, n := range c.nodes {
+		n.lists[0].needs = n.lists[0].key(c.large(0)[0])
+		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
+		n.m.Post(func() { n.lists[0].group.hold(&engine.Damage{Key: []byte("gone")}) }) // which has it apply its log again
+	}
+	c.tolerant = true
+	c.Run(30 * time.Second)
+	for _, n := range c.nodes {
+		if g := n.lists[0].group; g.held == nil || g.failedOn.index == 0 || len(g.log.voids) > 0 {
+			t.Fatalf("%s is held for %v, on %v, and has the voids %v", n.name, g.held, g.failedOn, g.log.voids)
+		}
+	}
+}
+
+func TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced(t *testing.T) {
+	c := stored(t, 1)
+	last := c.node("c")
+	c.isolate(last)
+	for _, n := range c.nodes[:2] {
+		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
+	}
+	last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+	c.Run(time.Second)
+	c.kill(last)
+	c.start(last)
+	c.heal()
+	c.mended()
 }
 
 func TestRandomDamage(t *testing.T) {

@@ -1592,7 +1592,10 @@ type GapRequest struct {
 	// The sender has all up to here.
 	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The mark of the last Restart that the sender has applied.
-	Mark          uint32 `protobuf:"fixed32,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark uint32 `protobuf:"fixed32,5,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The last entries that the sender has beyond the gap, oldest first, and the index of the first of those.
+	Tail          [][]byte `protobuf:"bytes,6,rep,name=tail,proto3" json:"tail,omitempty"`
+	TailIndex     uint64   `protobuf:"varint,7,opt,name=tail_index,json=tailIndex,proto3" json:"tail_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1661,20 @@ func (x *GapRequest) GetCommit() uint64 {
 func (x *GapRequest) GetMark() uint32 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *GapRequest) GetTail() [][]byte {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *GapRequest) GetTailIndex() uint64 {
+	if x != nil {
+		return x.TailIndex
 	}
 	return 0
 }
@@ -1850,14 +1867,17 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12#\n" +
 	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\x128\n" +
 	"\bvoidable\x18\x06 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x12\n" +
-	"\x04life\x18\a \x01(\x06R\x04life\"x\n" +
+	"\x04life\x18\a \x01(\x06R\x04life\"\xab\x01\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\aR\x04mark\">\n" +
+	"\x04mark\x18\x05 \x01(\aR\x04mark\x12\x12\n" +
+	"\x04tail\x18\x06 \x03(\fR\x04tail\x12\x1d\n" +
+	"\n" +
+	"tail_index\x18\a \x01(\x04R\ttailIndex\">\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleadingB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"

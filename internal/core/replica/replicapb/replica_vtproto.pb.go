@@ -525,6 +525,16 @@ func (m *GapRequest) CloneVT() *GapRequest {
 	r.Term = m.Term
 	r.Commit = m.Commit
 	r.Mark = m.Mark
+	r.TailIndex = m.TailIndex
+	if rhs := m.Tail; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Tail = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2033,6 +2043,20 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TailIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TailIndex))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Tail) > 0 {
+		for iNdEx := len(m.Tail) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Tail[iNdEx])
+			copy(dAtA[i:], m.Tail[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tail[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.Mark != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Mark))
@@ -2689,6 +2713,15 @@ func (m *GapRequest) SizeVT() (n int) {
 	}
 	if m.Mark != 0 {
 		n += 5
+	}
+	if len(m.Tail) > 0 {
+		for _, b := range m.Tail {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.TailIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TailIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6223,6 +6256,57 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Mark = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tail", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tail = append(m.Tail, make([]byte, postIndex-iNdEx))
+			copy(m.Tail[len(m.Tail)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TailIndex", wireType)
+			}
+			m.TailIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TailIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
