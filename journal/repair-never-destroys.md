@@ -68,6 +68,8 @@ Each of these lost a record, or stopped a shard, in a version that passed all ou
   and the asker tries the majority of three, and the ways of splicing two.
 - **A held replica with the best log could not be elected,** because Raft refuses a candidate with a change of members unapplied, and nobody else could be either.
 - **A put over a record that was only unreadable for a moment** left its tenant's size wrong. That now waits a minute, unless all three copies fail their checksum.
+- **The only copy of an acknowledged write lay beyond a gap** that nobody could fill, since the others had trimmed those entries. The replica dropped it (seed 1000001732).
+  It now sends its last entries along as it asks, and a replica whose log they carry on takes them.
 - A start that had to rewrite a manifest's mirror failed on a full disk.
 
 Two mistakes were the tests' own. Bits that we flipped in the simulated disk's memory were gone after a power loss, so the first stories with restarts proved
@@ -79,4 +81,5 @@ copy of some was left. It now hits only records that three stores have, and wait
 - A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, after a restart or a hold, when the other region has overwritten it.
 - It stops too if both copies of its index are damaged on all three replicas, even in different pages. Nothing is deleted then, but nothing merges the three.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
+- Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.
 - Damage that nobody reads is found at a start, or within a day by compaction.
