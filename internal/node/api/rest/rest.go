@@ -143,13 +143,22 @@ var profileParameters = []*parameter{{In: "query", Name: "seconds"}, {In: "query
 // profiles serves one of its handlers, to admins.
 func (s server) profiles(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch caller := s.authenticate(w, r); {
-		case caller == nil:
-		case caller.Role != auth.Admin:
-			refuse(w, r, pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token"))
-		default:
-			taking(profileParameters, handler)(w, r)
+		caller := s.authenticate(w, r)
+		if caller == nil {
+			return
 		}
+		// A gateway may remember a token that has been revoked, and no node sees this request. So one is asked.
+		refusal := pb.Errorf(pb.Code_CODE_FORBIDDEN, "this needs an admin's token")
+		s.node.Call(r.Context(), caller, &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, func(response *pb.Response) {
+			if response.GetError() != nil || response.GetCaller().GetRole() == auth.Admin {
+				refusal = response.GetError()
+			}
+		})
+		if refusal != nil {
+			refuse(w, r, refusal)
+			return
+		}
+		taking(profileParameters, handler)(w, r)
 	}
 }
 
