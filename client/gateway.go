@@ -45,6 +45,13 @@ func appendBearer(request []byte, token string) []byte {
 	return protowire.AppendString(protowire.AppendTag(request, bearerField, protowire.BytesType), token)
 }
 
+// herald returns a frame that only shows a token. It goes before each large batch, which a node would refuse on
+// a connection that has yet to carry a valid one. No call has its id, so its answer is dropped.
+func herald(token string) []byte {
+	request, _ := (&pb.Request{Bearer: token, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}).MarshalVT() // It cannot fail.
+	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second)
+}
+
 // staleCut is how long a region may go on saying link_cut after the other has died during a cut. If the gateway has
 // heard that other region more lately than this, and lost it since, then a takeover may be coming after all.
 const staleCut = 2 * time.Second

@@ -32,18 +32,19 @@ type node struct {
 	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
 	greeted  atomic.Bool              // there has been a connection
 
-	mu      sync.Mutex
-	queue   []*call
-	due     time.Duration // when the queue leaves
-	writing bool          // the queue has a write in it
-	writes  timetable
-	sent    map[uint64]*call
-	bytes   int
-	lastID  uint64
-	ping    bool
-	hangUp  context.CancelFunc // ends the current connection
-	stop    func()             // ends all connecting and waits for that; nil until it starts
-	retired bool
+	mu       sync.Mutex
+	queue    []*call
+	due      time.Duration // when the queue leaves
+	writing  bool          // the queue has a write in it
+	writes   timetable
+	sent     map[uint64]*call
+	bytes    int
+	lastID   uint64
+	ping     bool
+	heralded bool               // the last frame was the herald of the next
+	hangUp   context.CancelFunc // ends the current connection
+	stop     func()             // ends all connecting and waits for that; nil until it starts
+	retired  bool
 }
 
 func newNode(r *region, address string) *node {

@@ -144,6 +144,9 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 		size += len(n.queue[count].encoded) + requestOverhead
 		count++
 	}
+	if n.heralded = size > frames.SmallBytes && n.queue[0].token != "" && !n.heralded; n.heralded {
+		return herald(n.queue[0].token), 0
+	}
 	frame, wall := make([]byte, frames.HeaderBytes, frames.HeaderBytes+size), time.Now()
 	for _, k := range n.queue[:count] {
 		n.lastID++

@@ -22,6 +22,8 @@ const (
 	Preface = Protocol + "\n"
 	// Gateway opens a stream that many callers share. A token that the gateway has seen accepted may follow it, after a space.
 	Gateway = "Gateway"
+	// SmallBytes is the most that a frame of such a stream may take before the stream has carried a valid token.
+	SmallBytes = 64 << 10
 	// HeaderBytes precede each frame. They are its length, big-endian, with the top bit set for an Error.
 	HeaderBytes = 4
 

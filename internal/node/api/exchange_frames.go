@@ -22,7 +22,7 @@ import (
 const lingerTime = time.Second
 
 // smallFrameBytes is the largest frame that a stranger may send, and that may take any time to arrive.
-const smallFrameBytes = 64 << 10
+const smallFrameBytes = frames.SmallBytes
 
 // frameWire is a connection that carries one exchange in the frame protocol of package frames.
 type frameWire struct {
