@@ -83,8 +83,13 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	defer nodes.Close()
+	bulkNodes, err := connect(c.Cluster, region)
+	if err != nil {
+		return fmt.Errorf("cluster: %w", err)
+	}
+	defer bulkNodes.Close()
 
-	cluster := newUpstream(nodes, region, registry)
+	cluster := newUpstream(nodes, bulkNodes, region, registry)
 	// There is no store, so requests and connections may each have twice the share of the budget that they have at a node.
 	server := api.New(api.Config{
 		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)), TLS: security, Registry: registry, Log: log,

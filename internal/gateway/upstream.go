@@ -17,15 +17,17 @@ const holdTime = 10 * time.Second
 // upstream is the cluster, as the backend of a gateway's server.
 type upstream struct {
 	*callers
-	nodes  *client.Client
-	region pb.Region
+	// Large requests and answers have connections of their own: see bulk.
+	nodes, bulkNodes *client.Client
+	bulk             *bulk
+	region           pb.Region
 
 	retries, detours prometheus.Counter
 }
 
-func newUpstream(nodes *client.Client, region pb.Region, registry *prometheus.Registry) *upstream {
+func newUpstream(nodes, bulkNodes *client.Client, region pb.Region, registry *prometheus.Registry) *upstream {
 	u := &upstream{
-		callers: newCallers(nodes), nodes: nodes, region: region,
+		callers: newCallers(nodes), nodes: nodes, bulkNodes: bulkNodes, bulk: newBulk(), region: region,
 		retries: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_retries_total", Help: "Attempts beyond a request's first."}),
 		detours: prometheus.NewCounter(prometheus.CounterOpts{Name: "homeport_gateway_detours_total", Help: "Requests whose last attempt went to the other region."}),
 	}
@@ -52,13 +54,18 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 			reply(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errUnknownToken}})
 			continue
 		}
-		u.nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Gone: gone, Done: func(result client.Result) {
+		nodes, payer := u.nodes, u.bulk.payerOf(from, request)
+		if u.bulk.expected(payer, request) {
+			nodes = u.bulkNodes
+		}
+		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Gone: gone, Done: func(result client.Result) {
 			response := u.responseOf(result)
 			response.Id = id
-			reply(response)
+			u.bulk.observe(payer, response)
 			if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
 				u.forget(from)
 			}
+			reply(response)
 		}})
 	}
 }

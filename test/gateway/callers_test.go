@@ -105,7 +105,17 @@ func TestCallersShareConnectionsAndNothingElse(t *testing.T) {
 	if answer := c.Do(gateway, "GET", first.record("k"), "", rotated.bearer...); answer.Status != 401 {
 		t.Errorf("a revoked token got %v", answer)
 	}
-	if streams := c.metric("east-0", "homeport_streams_open"); streams > float64(len(gateways)) {
+	var operator struct{ Secret string }
+	c.Must(c.Do(gateway, "PUT", "/v1/credentials/operator", `{"role": "admin"}`).JSON(&operator))
+	profile := func() harness.Answer {
+		return c.Do(gateway, "GET", "/debug/pprof/heap", "", "Authorization", "Bearer "+operator.Secret)
+	}
+	harness.Eventually(t, "an admin gets a profile", func() error { return profile().OK() })
+	c.Must(c.Do(gateway, "DELETE", "/v1/credentials/operator", "").OK())
+	if answer := profile(); answer.Status != 401 {
+		t.Errorf("a revoked admin asked for the gateway's profile, and got %d", answer.Status)
+	}
+	if streams := c.metric("east-0", "homeport_streams_open"); streams > float64(2*len(gateways)) { // one for small messages, and one for large
 		t.Errorf("a node has %v streams from %d gateways", streams, len(gateways))
 	}
 	if tokens := c.metric(gateway, "homeport_gateway_tokens"); tokens != 9 {

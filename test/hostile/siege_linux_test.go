@@ -60,11 +60,21 @@ var largeDocument = sync.OnceValue(func() []byte {
 })
 
 func newSiege(t *testing.T) *siege {
-	options := local.Options{Binary: harness.PlainBinary(t), Nodes: nodes, Shards: shards, Memory: fmt.Sprint(budgetMiB, "MiB")}
+	s := besiege(t, false)
+	s.fillCaches(t)
+	return s
+}
+
+// besiege has the attackers and the bystanders all use East's gateway, or else its nodes.
+func besiege(t *testing.T, gateway bool) *siege {
+	options := local.Options{Binary: harness.PlainBinary(t), Nodes: nodes, Shards: shards, Memory: fmt.Sprint(budgetMiB, "MiB"), Gateways: gateway}
 	s := &siege{Cluster: harness.Start(t, options), tokens: map[string]string{}}
 	s.operator = s.Client().In(pb.East)
 	for i := range nodes {
 		s.targets = append(s.targets, s.Node(fmt.Sprint("east-", i)))
+	}
+	if gateway {
+		s.targets = slices.Repeat([]clusterfile.Node{s.Node("gateway-east")}, nodes)
 	}
 	for i := 0; s.neighbourName == "" || pb.ShardOf(s.neighbourName, shards) != pb.ShardOf(hog, shards); i++ {
 		s.neighbourName = fmt.Sprint("neighbour-", i)
@@ -91,7 +101,6 @@ func newSiege(t *testing.T) *siege {
 	s.Must(err)
 	t.Cleanup(func() { _ = neighbour.Close() })
 	s.neighbour = neighbour.In(pb.East)
-	s.fillCaches(t)
 	return s
 }
 
@@ -206,20 +215,21 @@ func (a *assault) watch(t *testing.T, what string, try func(round int) error) {
 
 var peakLine = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
 
-// peaks returns the most that each node of both regions has had resident since the last call, in MiB.
+// peaks returns the most that each node and gateway has had resident since the last call, in MiB.
 func (s *siege) peaks(t *testing.T) (peaks []int) {
-	for _, region := range []string{"east-", "west-"} {
-		for i := range nodes {
-			folder := fmt.Sprintf("/proc/%d/", s.Node(fmt.Sprint(region, i)).PID)
-			status, _ := os.ReadFile(folder + "status")
-			match := peakLine.FindSubmatch(status)
-			if match == nil {
-				t.Fatalf("%s%d is dead", region, i)
-			}
-			kiB, _ := strconv.Atoi(string(match[1]))
-			peaks = append(peaks, kiB>>10)
-			_ = os.WriteFile(folder+"clear_refs", []byte("5"), 0) // Where this is not allowed, peaks are since the start.
+	layout, err := s.Layout()
+	s.Must(err)
+	layout.Witness = nil
+	for _, process := range layout.Processes() {
+		folder := fmt.Sprintf("/proc/%d/", process.PID)
+		status, _ := os.ReadFile(folder + "status")
+		match := peakLine.FindSubmatch(status)
+		if match == nil {
+			t.Fatalf("%s is dead", process.Name)
 		}
+		kiB, _ := strconv.Atoi(string(match[1]))
+		peaks = append(peaks, kiB>>10)
+		_ = os.WriteFile(folder+"clear_refs", []byte("5"), 0) // Where this is not allowed, peaks are since the start.
 	}
 	return peaks
 }
