@@ -42,6 +42,7 @@ const (
 	calmTime = 50 * time.Millisecond
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
+	lookPeriod     = 5 * time.Millisecond
 	// A turn that has lasted for longestTurn loses its slot, unless it is Reading. It may be inside gRPC or net/http,
 	// waiting for something that its caller controls. Its payer is still charged for all of the time.
 	longestTurn = 20 * time.Millisecond
@@ -138,9 +139,9 @@ func (t *Turn) Begin(kind Kind, payer quota.Payer) {
 	}
 }
 
-// crowded reports whether many goroutines wait for a thread. It looks once in a watchPeriod at most.
+// crowded reports whether many goroutines wait for a thread. It looks once in a lookPeriod at most.
 func (g *Gate) crowded() bool {
-	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(watchPeriod)) {
+	if now, due := int64(g.now()), g.lookDue.Load(); now >= due && g.lookDue.CompareAndSwap(due, now+int64(lookPeriod)) {
 		g.wasCrowded.Store(busyGoroutines() > g.processors+manyGoroutines)
 	}
 	return g.wasCrowded.Load()
