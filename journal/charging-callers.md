@@ -2,6 +2,8 @@
 
 2027-01-04
 
+The prices and the accounts of time that are described here have since been [replaced](one-gate.md).
+
 **The problem.** [The gates](shedding-load.md) counted requests, and a request can cost a microsecond or 24 MiB. They also took any queue that stood for
 100 ms, or for 500 ms in front of Raft, for an overload. So one token could kill a region, and the burst after a takeover was refused.
 
