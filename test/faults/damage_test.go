@@ -165,7 +165,7 @@ func TestThreeLogsWithThreeFlippedBitsLoseNothing(t *testing.T) {
 // Every node loses a manifest and every file of its index, but not their mirrors. West has nothing to make up for it.
 func TestAnIndexThatIsDamagedOnEveryNodeLosesNothing(t *testing.T) {
 	s := startShelf(t)
-	s.Must(s.Cut())
+	s.Must(s.Kill("west")) // A cut would only delay what had been sent.
 	s.stock(eastNodes...)
 	s.Must(s.Kill("east"))
 	for _, node := range eastNodes {
@@ -173,7 +173,7 @@ func TestAnIndexThatIsDamagedOnEveryNodeLosesNothing(t *testing.T) {
 			s.Must(os.WriteFile(strings.TrimSuffix(path, ".mirror"), []byte("rubbish"), 0o600))
 		}
 	}
-	s.Must(errors.Join(s.Start("east"), s.Heal()))
+	s.Must(errors.Join(s.Start("east"), s.Start("west")))
 	s.holds(eastNodes, shelved...)
 }
 
