@@ -27,6 +27,7 @@ func TestAFullDiskTakesDeletes(t *testing.T) {
 
 	c.must(east, put("acme", "a", "", ""))
 	c.must(west, put("acme", "b", "", ""))
+	c.must(east, setQuota("acme", new(uint64(0))))
 }
 
 // Until the other region has a delete, its undo holds the record. So deletes that came all at once could take the last of the disk.

@@ -82,3 +82,15 @@ func TestATakeoverUndoesSizesAndQuotasWithTheirEntries(t *testing.T) {
 	c.must(west, resolve(c.ledger(west)[0].Id, false)) // The write was acknowledged once, so no quota refuses its replay.
 	c.holds("acme", 2, 12, 5)
 }
+
+// The shard's new leader has yet to find its peer shard, but that is no cut.
+func TestAQuotaSetDuringAnElectionSurvivesATakeover(t *testing.T) {
+	c := newCluster(t)
+	leader, _, _ := c.withAFollower()
+	leader.kill()
+	c.must(east, setQuota("acme", new(uint64(7))))
+	c.sever()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	equal(c, "the quota", c.tenant(west, "acme").GetMaxBytes(), 7)
+}

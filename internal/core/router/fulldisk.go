@@ -20,6 +20,8 @@ func (r *Router) hasRoom(j *job) bool {
 	switch request := j.GetRequest(); {
 	case request == nil || !r.host.Pressure().DiskFull:
 		return true
+	case request.GetSetQuota() != nil: // it is what keeps a runaway tenant from taking the room again
+		return true
 	case !request.GetCommit().OnlyDeletes():
 		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", r.m.Self().Name))
 	case r.m.Now() < r.nextDelete:

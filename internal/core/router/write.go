@@ -197,7 +197,9 @@ func (r *Router) command(j *job) *shardpb.Command {
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
 		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
-		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && r.Mirror.Linked(j.Group)}
+		// A shard that has just changed its leader is not linked either, and that is no cut.
+		cut := !r.Mirror.Linked(j.Group) && !r.Lease.Standing().LinkUp
+		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}
