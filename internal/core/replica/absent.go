@@ -28,6 +28,13 @@ import (
 // not tell that it has stayed up, and would commit a Restart that says that none has.
 const latecomersWait = second
 
+// unheardTerms is how far a group raises its term when it goes on without a voter on an operator's word.
+//
+// If the word is false, the absent voter has been through terms that the others have forgotten. Say b is on an old disk,
+// and goes on with c in term 6, while a was only paused and still leads term 13. On its return Raft would prefer a and
+// its log, and so undo all that b and c had acknowledged meanwhile, and with it the Restart that reports the first loss.
+const unheardTerms = 1 << 20
+
 func proved(r *replicapb.Report) bool { return r.GetSound() || r.GetIntact() }
 
 func presumed(r *replicapb.Report) bool { return proved(r) || r.GetPresumedIntact() }
@@ -90,6 +97,12 @@ func (g *Group) noteCaughtUp() {
 		g.log.head.CaughtUp = true
 		g.log.saveHead()
 	}
+}
+
+// noteForgotten is the opposite of noteCaughtUp.
+func (l *raftLog) noteForgotten() {
+	l.head.CaughtUp = false
+	l.saveHead()
 }
 
 // Awaited names the silent nodes that this node's replicas cannot go on without.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,6 +124,83 @@ func TestAStandingWordDoesNotCoverAnEmptiedDisk(t *testing.T) {
 	c.kill(a)
 	c.wipe(b)
 	c.heal()
+	for range 2 {
+		c.start(b)
+		c.wantWaiting(b)
+		c.kill(b)
+	}
+	c.start(a, b)
+	c.write(1)
+	c.settle()
+}
+
+// A false word may cost the writes that only a and b's lost disk had. It must not cost those that b and c acknowledge
+// afterwards, although a has stayed up, has a longer log, and has been through terms that b has forgotten.
+func TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt(t *testing.T) {
+	for name, story := range map[string]struct {
+		paused, wiped, rebooted bool
+		before, after           int // writes
+	}{
+		"it was cut off":                           {before: 3, after: 3},
+		"it was paused as leader":                  {paused: true, before: 3, after: 60},
+		"its log is trimmed past theirs":           {before: 200, after: 3},
+		"one of the two loses its disk":            {wiped: true, before: 3, after: 3},
+		"it had gone on without c":                 {rebooted: true, before: 3, after: 60},
+		"it had gone on without c, and was paused": {rebooted: true, paused: true, before: 3, after: 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b, third := armed(t, 2*time.Second)
+			old, kept := b.copyOfDisk(), len(c.history[0])
+			c.kill(third)
+			for range 5 {
+				if story.rebooted {
+					c.kill(a, b)
+					c.start(b)
+				}
+				c.killProcess(a)
+				c.start(a)
+				c.write(story.before)
+				c.Run(2 * time.Second)
+			}
+			if c.isolate(a); story.paused {
+				_ = a.lists[0].propose()
+				a.m.Pause()
+			}
+			c.kill(b)
+			b.disk, c.mayForget = old, true
+			c.forget(0, kept)
+			c.start(b, third)
+			c.await("b and c to go on", 10*time.Second, func() bool { return b.lists[0].status.Leading })
+			for range story.after {
+				_ = b.lists[0].propose()
+				c.Run(10 * time.Millisecond)
+			}
+			c.Run(time.Second)
+			want, _ := b.lists[0].read()
+
+			if story.wiped {
+				c.wipe(third)
+				c.start(third)
+			}
+			c.heal()
+			a.m.Resume()
+			c.settle()
+			if got := c.history[0]; len(want) <= kept+story.after || len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+				t.Fatalf("the group has lost some of the %d values that b and c had\n%s", len(want), c)
+			}
+		})
+	}
+}
+
+func TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	old := b.copyOfDisk()
+	c.isolate(third)
+	c.write(3)
+	c.kill(a)
+	c.killProcess(b)
+	c.heal()
+	b.disk = old
 	for range 2 {
 		c.start(b)
 		c.wantWaiting(b)

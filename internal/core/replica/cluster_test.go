@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -35,13 +36,15 @@ type cluster struct {
 
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
-	mayForget    bool       // then the history is whatever the last leader holds
-	lazy         bool       // lists write their values only when they are told to settle
-	rereads      bool       // lists read an earlier value for each that they add
-	tolerant     bool       // lists load although some of their values are damaged
-	vouchAfter   time.Duration
-	written      int
-	messages     map[machine.Topic]int
+	// told has, by group, when each value was acknowledged, and when each Lossy Restart was first applied.
+	told       []map[string]time.Duration
+	mayForget  bool // then the history is whatever the last leader holds
+	lazy       bool // lists write their values only when they are told to settle
+	rereads    bool // lists read an earlier value for each that they add
+	tolerant   bool // lists load although some of their values are damaged
+	vouchAfter time.Duration
+	written    int
+	messages   map[machine.Topic]int
 }
 
 type node struct {
@@ -76,7 +79,7 @@ func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
 		c.nodes = append(c.nodes, &node{name: string(rune('a' + i)), disk: vfs.NewCrashableMem()})
 	}
 	for id := range groups {
-		c.placements = append(c.placements, nil)
+		c.placements, c.told = append(c.placements, nil), append(c.told, map[string]time.Duration{})
 		for i := range min(3, nodes) {
 			c.placements[id] = append(c.placements[id], c.nodes[(id+i)%nodes].name)
 		}
@@ -271,6 +274,26 @@ func (c *cluster) settle() {
 	}
 }
 
+const lossySuffix = " lossy"
+
+// wantNoSilentLoss demands of a settled cluster that a Lossy Restart has followed every acknowledged value that is gone.
+func (c *cluster) wantNoSilentLoss() {
+	c.t.Helper()
+	for id, told := range c.told {
+		gone, reportedAt := maps.Clone(told), time.Duration(0)
+		for _, value := range c.history[id] {
+			if delete(gone, value); strings.HasSuffix(value, lossySuffix) {
+				reportedAt = max(reportedAt, told[value])
+			}
+		}
+		for _, value := range slices.Sorted(maps.Keys(gone)) {
+			if gone[value] > reportedAt && !strings.HasSuffix(value, lossySuffix) {
+				c.t.Fatalf("group %d acknowledged %.20q at %v and has lost it, but last reported a loss at %v\n%s", id, value, gone[value], reportedAt, c)
+			}
+		}
+	}
+}
+
 // forget accepts the loss of all but the first n values of a group.
 func (c *cluster) forget(id GroupID, n int) {
 	c.history[id], c.acknowledged[id] = c.history[id][:n], n
@@ -349,6 +372,9 @@ func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
 		value := string(e.Data)
 		if e.Restart != nil {
 			value = fmt.Sprintf("restart whole=%v %x", e.Restart.Whole, e.Restart.Nonce)
+			if e.Restart.Lossy {
+				value += lossySuffix
+			}
 		}
 		if e.Branch != 0 {
 			value = fmt.Sprintf("branch %x", e.Branch)
@@ -394,6 +420,9 @@ func (l *list) Applied(b keyspace.Batch) {
 			c.t.Fatalf("at %v, %s applied %.20q at place %d of group %d, against the others\n%s", c.Now(), l.node.name, value, l.length, id, c)
 		}
 		l.length++
+		if _, known := c.told[id][value]; !known && (l.proposed[value] || strings.HasSuffix(value, lossySuffix)) {
+			c.told[id][value] = c.Now()
+		}
 		if l.proposed[value] {
 			c.acknowledged[id] = max(c.acknowledged[id], l.length)
 		}

@@ -18,9 +18,13 @@ type comparison struct {
 	compared bool
 	outsider bool     // it is suspect and no voter, so it waits to be sent whole
 	vouched  bool     // another copy has gone on with it, on an operator's word
+	unheard  []string // the voters that it went on without
 	floor    position // the best log that any voter reported
 	doubt    doubt    // its own
 	sound    bool
+	// forked says that it is erased, or replaces one that was, for having a Restart that the group lacks. Its history may
+	// have acknowledged writes since the group's last Restart, so their loss needs another.
+	forked bool
 
 	owed doubt // its own, and all that other copies have told it of
 }
@@ -64,6 +68,8 @@ func (g *Group) compare() {
 	}
 	present, enough := g.quorumOf(p.voters)
 	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
+		committed, _ := g.lineage()
+		g.forked = !holdsMark(p.main, lastMark(committed))
 		g.erase("the group has restarted since this disk was part of it")
 		return
 	}
@@ -111,14 +117,17 @@ func (g *Group) conclude(p picture, others []string) {
 			sound++
 		}
 	}
-	g.floor = floor
-	lossy := g.mayHaveLost(p.voters)
+	g.floor, g.unheard = floor, without(without(p.voters, g.host.name), others...)
+	lossy := g.mayHaveLost(p.voters) || g.forked && g.applied.Index == 0
 	doubtful := g.doubt.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	if g.compared && !doubtful {
 		return
 	}
 	if doubtful {
 		term++ // ends any leadership that could go on without a Restart
+		if lossy && len(g.unheard) > 0 {
+			term += unheardTerms
+		}
 		g.doubt = doubt{term: term, whole: sound == 0, lossy: lossy}
 		g.owe(g.doubt)
 	}

@@ -84,8 +84,7 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
 		if c.shortened = c.log.last().index < last; c.shortened {
-			c.log.head.CaughtUp = false
-			c.log.saveHead()
+			c.log.noteForgotten()
 		}
 		copies = append(copies, c)
 	}

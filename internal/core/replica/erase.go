@@ -47,6 +47,9 @@ func (g *Group) giveUp(why string, keepKeys bool) {
 				h.openGroup(next)
 			}
 			h.Place(g.id, g.placement)
+			if successor := h.groups[g.id]; successor != nil {
+				successor.forked = g.forked
+			}
 		})
 	})
 }

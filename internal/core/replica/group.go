@@ -125,6 +125,10 @@ func (g *Group) receive(from *peer, e envelope) {
 
 // screen applies the rules that Raft lacks, and reports whether it should see the message.
 func (g *Group) screen(from *peer, m *raftpb.Message) bool {
+	if !raft.IsResponseMsg(m.GetType()) && g.mayBeRival(from.name) {
+		g.pollAll() // to learn whether it is one, and which history the other voters have
+		return false
+	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if from == g.leader && m.GetTerm() > g.term() {

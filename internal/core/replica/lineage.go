@@ -84,12 +84,44 @@ func mainLine(copies []*replicapb.Report) (main *replicapb.Report) {
 	return main
 }
 
+// mayBeRival reports whether a node may have a history that lacks this replica's last Restart, and that Raft would prefer.
+// Such a node must not lead, however high its term. It can still follow: its answers raise the group's term past its
+// own, and the next leader's first entry then makes it the worse log.
+//
+// Raising the term beforehand (unheardTerms) is not enough, since the rival's may have been raised too, and more often.
+func (g *Group) mayBeRival(node string) bool {
+	r := g.answer(node)
+	if r == nil {
+		return slices.Contains(g.unheard, node)
+	}
+	if !g.log.last().before(lastOf(r)) {
+		return false
+	}
+	committed, _ := g.lineage()
+	return !holdsMark(r, lastMark(committed))
+}
+
+// outvoted reports whether most voters have reached a term without this replica's last Restart. A rival's word that it
+// leads does not show that, since it may only have been paused.
+func (g *Group) outvoted(term uint64) bool {
+	voters, against := g.roster().GetVoters(), 0
+	for _, node := range voters {
+		if r := g.answer(node); r != nil && r.Term >= term && !holdsMark(r, lastMark(g.applied.Lineage)) {
+			against++
+		}
+	}
+	return 2*against > len(voters)
+}
+
 // contradictsCommitted reports whether an append would replace an entry that this copy holds as
 // committed. No leader of its own lineage sends one.
 func (g *Group) contradictsCommitted(m *raftpb.Message) bool {
 	differs := func(index, term uint64) bool {
 		held, err := g.log.Term(index)
-		return index <= g.log.head.Commit && err == nil && held != term
+		if err != nil { // Terms only rise along a log, so an entry that is trimmed had none above the base's.
+			return index < g.log.head.BaseIndex && term > g.log.head.BaseTerm
+		}
+		return index <= g.log.head.Commit && held != term
 	}
 	return m.GetTerm() >= g.term() && (differs(m.GetIndex(), m.GetLogTerm()) ||
 		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) }))

@@ -11,7 +11,8 @@ import (
 type picture struct {
 	// mark is of the last Restart that is known to be committed. Copies without it are disregarded.
 	mark    uint32
-	running bool // the copy that says so has compared logs
+	main    *replicapb.Report // the copy that says so
+	running bool              // that copy has compared logs
 	// voters are all who may be: those of the newest roster that is known to be committed, and of the
 	// later ones in the best log, since those may be committed without that copy knowing.
 	voters []string
@@ -24,7 +25,7 @@ func (g *Group) picture() picture {
 		copies = g.reportsAround(slices.Sorted(maps.Keys(g.reports)))
 	}
 	main := mainLine(copies)
-	p := picture{mark: lastMark(main.Lineage), running: !main.Suspect}
+	p := picture{mark: lastMark(main.Lineage), main: main, running: !main.Suspect}
 
 	roster, best := main.Roster, main
 	for _, r := range copies {

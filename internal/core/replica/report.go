@@ -96,7 +96,7 @@ func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
 	case g.lead != nil:
 		g.hearReport(from, r)
 	case r.Leading && r.Echo == g.nonce && r.Era.GetNumber() == g.era():
-		g.hearLeader(r)
+		g.hearLeader(from, r)
 	case from == g.leader && (r.Suspect || !r.Elected && r.Term >= g.term()):
 		g.forgetLeader()
 	}
@@ -107,12 +107,13 @@ func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
 }
 
 // hearLeader learns from a leader's report whether this copy still belongs to the group.
-func (g *Group) hearLeader(r *replicapb.Report) {
+func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 	name := g.host.name
 	member := slices.Contains(r.Roster.GetVoters(), name) || slices.Contains(r.Roster.GetLearners(), name)
 	switch {
 	case member:
-		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) {
+		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) && (!g.mayBeRival(from.name) || g.outvoted(r.Term)) {
+			g.forked = true
 			g.erase("its leader has another history")
 		}
 	case !r.RosterAnnounced:

@@ -44,6 +44,13 @@ func (h *Host) openWatermark(copies []storedCopy) (current bool) {
 	if w.armed() && reaches && !slices.ContainsFunc(copies, func(c storedCopy) bool { return c.shortened }) {
 		return true
 	}
+	if !w.blank() { // the disk is not merely unproved but known to lack something, which no standing word covers
+		for _, c := range copies {
+			c.log.noteForgotten()
+		}
+		h.syncer.request()
+		h.turnSoon()
+	}
 	w.disarm()
 	w.name = binary.LittleEndian.AppendUint64(nil, h.m.Random()|1)
 	if err := durable.WriteFile(h.config.FS, path, w.name); err != nil {
@@ -53,6 +60,8 @@ func (h *Host) openWatermark(copies []storedCopy) (current bool) {
 }
 
 func (w *watermark) armed() bool { return bytes.Equal(w.memory[:diskNameBytes], w.name) }
+
+func (w *watermark) blank() bool { return binary.LittleEndian.Uint64(w.memory) == 0 }
 
 // raise records that the log is durable up to a location.
 func (w *watermark) raise(to location) {
