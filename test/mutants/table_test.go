@@ -645,6 +645,36 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestOneProvedReplicaIsNotEnough"},
 	},
 	{
+		"go on without a voter in terms that it may have used",
+		[]edit{{"replica/compare.go", "term += unheardTerms", "term += 0"}},
+		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
+	},
+	{
+		"follow a rival history that has a higher term",
+		[]edit{{"replica/group.go", "&& g.mayBeRival(from.name) {", "&& false {"}},
+		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
+	},
+	{
+		"take a paused rival's word that it leads",
+		[]edit{{"replica/report.go", "(!g.mayBeRival(from.name) || g.outvoted(r.Term))", "from != nil"}},
+		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
+	},
+	{
+		"overlook a contradiction in the trimmed part of a log",
+		[]edit{{"replica/lineage.go", "return index < g.log.head.BaseIndex && term > g.log.head.BaseTerm", "return false"}},
+		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
+	},
+	{
+		"let a standing word cover a disk that is known to be old",
+		[]edit{{"replica/watermark.go", "if !w.blank() {", "if false {"}},
+		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
+	},
+	{
+		"erase a rival history and report no loss",
+		[]edit{{"replica/compare.go", " || g.forked && g.applied.Index == 0", ""}},
+		catcher{"internal/core/replica", "TestErasingARivalHistoryReportsALoss"},
+	},
+	{
 		"let a standing word cover an emptied disk",
 		[]edit{{"replica/report.go", "VouchAfter > 0 && g.log.head.CaughtUp", "VouchAfter > 0"}},
 		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverAnEmptiedDisk"},

@@ -210,3 +210,19 @@ func TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld(t *testing.T
 	c.write(1)
 	c.settle()
 }
+
+// a and b went on without c, and then b, on an old disk, went on with c. One of the two histories has to go.
+func TestErasingARivalHistoryReportsALoss(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	old := b.copyOfDisk()
+	c.kill(c.nodes...)
+	c.start(a, b)
+	c.write(3)
+	c.kill(a, b)
+	b.disk, c.mayForget = old, true
+	c.start(b, third)
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.start(a)
+	c.settle()
+	c.wantLossy(2)
+}
