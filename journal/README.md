@@ -22,6 +22,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [One write, one fate](one-write-one-fate.md): replays and discards across successive takeovers, and a stranded write that came back
 - [What a caller cannot see](what-a-caller-cannot-see.md): tokens after old disks, losses that left the list, and misspelt headers
 - [The run that did not converge](the-run-that-did-not-converge.md): slow or stuck, and what was tried to find out
+- [The voter that stayed up](the-voter-that-stayed-up.md): a false `vouch-after` cost more than it should, and three rules for a rival history
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
