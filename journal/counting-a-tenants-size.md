@@ -42,4 +42,7 @@ tenant's order, and it reaches the other region before any move does.
 An entry can be stranded, so the answer waits until both regions have it. We first meant to refuse the change during a cut, as a move is refused. But a cut is when logs pile up,
 and so when an operator most needs to stop a runaway tenant. The change is therefore made, and a takeover that undoes it counts it in `undone_quotas`.
 
-The default quota is a setting of the nodes, and replicas must not judge a write by settings that may differ. So the leader puts its own default into each commit that it proposes.
+The default quota is a setting of the nodes, and replicas must not judge a write by settings that may differ. So the leader puts its own default into each command that it proposes.
+
+**Our mistakes,** all found by a review. A quota that was set during an election was answered before the other region had it. A full disk refused a change of quota. And we exempted replays,
+since a stranded write had been accepted once; but a tenant can strand puts and deletes in turn, and replay only the puts.

@@ -79,8 +79,12 @@ func TestATakeoverUndoesSizesAndQuotasWithTheirEntries(t *testing.T) {
 	c.holds("acme", 1, 2, 5)
 	equal(c, "undone quotas", c.takeovers(west)[0].UndoneQuotas, 1)
 
-	c.must(west, resolve(c.ledger(west)[0].Id, false)) // The write was acknowledged once, so no quota refuses its replay.
-	c.holds("acme", 2, 12, 5)
+	// A tenant may replay its own writes. Were replays exempt, it could strand puts and deletes in turn, and replay only the puts.
+	replay := resolve(c.ledger(west)[0].Id, false)
+	c.expect(pb.Code_CODE_QUOTA_EXCEEDED, west, replay)
+	c.must(west, setQuota("acme", new(uint64(12))))
+	c.must(west, replay)
+	c.holds("acme", 2, 12, 12)
 }
 
 // The shard's new leader has yet to find its peer shard, but that is no cut.

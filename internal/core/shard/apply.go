@@ -25,8 +25,9 @@ type change struct {
 	leading bool
 
 	// Of the command being applied.
-	unixMs  int64
-	awaited bool // this copy proposed it, so its response is worth building
+	defaultMaxBytes uint64
+	unixMs          int64
+	awaited         bool // this copy proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs
 	interrupted bool   // the records were, at some point, unfit to show
@@ -107,7 +108,7 @@ func (c *change) command(data []byte) {
 	if c.check(command.UnmarshalVTUnsafe(data)); c.err != nil {
 		return
 	}
-	c.unixMs = command.UnixMs
+	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
@@ -129,7 +130,7 @@ func (c *change) command(data []byte) {
 func (c *change) execute(command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return c.commit(body.Commit, command.Fingerprint, command.DefaultMaxBytes, command.Lost)
+		return c.commit(body.Commit, command.Fingerprint, command.Lost)
 	case *shardpb.Command_SetQuota:
 		return c.setQuota(body.SetQuota)
 	case *shardpb.Command_Batch:

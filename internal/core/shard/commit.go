@@ -11,7 +11,7 @@ import (
 // commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
-func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64, lost []*shardpb.LostRecord) Result {
+func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb.LostRecord) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -44,8 +44,8 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint, defaultMaxBytes uint64
 		}
 		op.IfMatch, op.IfAbsent = "", false
 	}
-	added := growth(r.Ops, before)
-	if e := t.quota.orDefault(defaultMaxBytes).refuse(t.size, added); e != nil {
+	added, e := c.withinQuota(r.Tenant, r.Ops, before)
+	if e != nil {
 		return refused(e)
 	}
 	if anyLost {

@@ -27,9 +27,7 @@ func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
 		ops[i] = pb.Op{Key: op.Key, Value: packing.Pack(p.dictionary, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
 		packed.Ops[i] = &ops[i]
 	}
-	p.encoded = codec.Encode(&shardpb.Command{
-		Body: &shardpb.Command_Commit{Commit: &packed}, Fingerprint: fingerprint(r.Ops), DefaultMaxBytes: s.DefaultMaxBytes,
-	})
+	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &packed}, Fingerprint: fingerprint(r.Ops)})
 	return p
 }
 

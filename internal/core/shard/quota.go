@@ -63,13 +63,16 @@ func (q quota) orDefault(maxBytes uint64) quota {
 	return q
 }
 
-// refuse never refuses a write that adds no bytes, so a tenant whose quota was lowered can always get back under it.
-func (q quota) refuse(held, added size) *pb.Error {
-	if q == 0 || added.bytes <= 0 || quota(held.bytes+added.bytes) < q {
-		return nil
+// withinQuota returns what a write adds to its tenant, or refuses it. It never refuses one that adds no bytes,
+// so a tenant whose quota was lowered can always get back under it.
+func (c *change) withinQuota(tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
+	t, added := c.tenants.current(tenant), growth(ops, before)
+	q := t.quota.orDefault(c.defaultMaxBytes)
+	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
+		return added, nil
 	}
-	return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
-		"delete some records, or ask an admin to raise its quota", held.bytes, q-1, added.bytes)
+	return size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
+		"delete some records, or ask an admin to raise its quota", t.size.bytes, q-1, added.bytes)
 }
 
 // setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region

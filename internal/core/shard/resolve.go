@@ -80,9 +80,13 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	if e != nil {
 		return e
 	}
+	added, e := c.withinQuota(w.Tenant, w.Ops, before)
+	if e != nil {
+		return e
+	}
 	c.write(&shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint,
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.tenants.current(w.Tenant).seq + 1}},
-	}, before, growth(w.Ops, before))
+	}, before, added)
 	return nil
 }

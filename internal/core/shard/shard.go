@@ -153,7 +153,8 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.lastProposal++
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), s.m.Wall().UnixMilli()
 	c.Delivery, s.delivery = s.delivery, nil
-	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
+	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
+	if len(s.state.TokenKey) == 0 {       // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
 	}
 	if err := s.group.Propose(codec.Encode(c), rest); err != nil {

@@ -95,7 +95,8 @@ func resolve(ctx context.Context, cluster *client.Client, owner pb.Region, reque
 
 func aboutTheWrite(err error) bool {
 	switch client.Code(err) {
-	case pb.Code_CODE_PRECONDITION_FAILED, pb.Code_CODE_CONFLICT, pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_TOO_LARGE:
+	case pb.Code_CODE_PRECONDITION_FAILED, pb.Code_CODE_CONFLICT, pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_TOO_LARGE,
+		pb.Code_CODE_QUOTA_EXCEEDED:
 		return true
 	}
 	return false

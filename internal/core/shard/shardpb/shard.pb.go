@@ -124,7 +124,7 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_MatchStep
 	Body isCommand_Body `protobuf_oneof:"body"`
-	// Of a commit: the proposer's quota for tenants that have none of their own. Zero is no limit.
+	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
 	// Random. It becomes the shard's, if that has none yet.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
