@@ -25,6 +25,8 @@ type Machine interface {
 	Random() uint64
 	// Log returns the process's logger. Safe from any goroutine.
 	Log() *slog.Logger
+	// Observe tells the metrics how long a stage of a write took.
+	Observe(stage Stage, took time.Duration)
 
 	// Send hands body over and returns at once. A message may be lost, or arrive very late. Those
 	// to one peer on one lane arrive at most once and, unless a connection breaks, in order.

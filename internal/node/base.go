@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"regexp"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -30,7 +31,9 @@ func newBase(c Common, site machine.Site) (*base, error) {
 	b := &base{Common: c, site: site, logs: &logQueue{to: os.Stderr}, registry: prometheus.NewRegistry()}
 	b.log = c.logger(b.logs)
 	slog.SetDefault(b.log)
-	b.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// How long goroutines wait for a thread is a part of every stage of a write.
+	scheduler := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")})
+	b.registry.MustRegister(collectors.NewGoCollector(scheduler), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if c.Certs == "" {
 		return b, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // Nobody can tell from an entry what it will take to apply. A commit of 300 bytes may make every replica read and
@@ -35,6 +36,7 @@ type applyJob struct {
 	// How far it got.
 	applied  *replicapb.Applied
 	bytes    int
+	began    machine.Instant
 	took     time.Duration
 	err      error
 	failedOn proposalID
@@ -112,19 +114,19 @@ func (h *Host) Applying() time.Duration { return h.applying }
 
 func (j *applyJob) run() {
 	m := j.group.host.m
-	began := m.Now()
+	j.began = m.Now()
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
-			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(began) >= mostJobTime) || !j.take(e, yield) {
+			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(j.began) >= mostJobTime) || !j.take(e, yield) {
 				return
 			}
 		}
 	})
-	j.took = m.Now().Sub(began)
+	j.took = m.Now().Sub(j.began)
 }
 
 // take counts a Raft entry as applied, and yields what it holds for the state machine.
@@ -170,6 +172,7 @@ func (j *applyJob) finish() {
 	}
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
+		g.lead.stopwatch.apply(g.host.m, j)
 	}
 	g.log.release(g.applied.Index)
 	began := g.host.m.Now()

@@ -23,6 +23,7 @@ type leadership struct {
 
 	proposals []byte // this round's, as one entry's data
 	unapplied int    // bytes
+	stopwatch stopwatch
 	barriers  []barrier
 	rounds    uint64
 

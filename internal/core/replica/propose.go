@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // Why a proposal or a barrier is refused.
@@ -51,6 +52,7 @@ func (g *Group) Propose(parts ...[]byte) error {
 	before := len(l.proposals)
 	if before == 0 {
 		l.proposals = append(l.proposals, kindProposals)
+		l.stopwatch.proposed = g.host.m.Now()
 		g.joinRound()
 	}
 	l.proposals = appendNumbers(l.proposals, uint64(size))
@@ -68,6 +70,7 @@ func (g *Group) submitProposals() {
 	if len(l.proposals) == 0 {
 		return
 	}
+	g.host.m.Observe(machine.StageRound, g.host.m.Now().Sub(l.stopwatch.proposed))
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
 	_ = g.node.Propose(l.proposals)
 	g.touch()

@@ -103,7 +103,9 @@ func (s *syncer) start() {
 		h.watermark.raise(h.logs.written)
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		s.judge(ended.Sub(began))
-		h.turnaround.add(h.m.Now().Sub(began))
+		turnaround := h.m.Now().Sub(began)
+		h.turnaround.add(turnaround)
+		h.m.Observe(machine.StageSync, turnaround)
 		s.release()
 		h.turnSoon()
 	})

@@ -72,6 +72,9 @@ func (g *Group) collect() {
 		g.changeRole(g.term() != term)
 	}
 	g.confirmBarriers(ready.ReadStates)
+	if g.lead != nil {
+		g.lead.stopwatch.follow(g.host.m, ready.Entries, g.log.head.Commit)
+	}
 
 	for _, m := range ready.Messages {
 		switch m.GetType() {

@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/admission"
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -46,6 +47,7 @@ func (c *candidate) Admit(pass admission.Pass) {
 	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
+	r.m.Observe(machine.StageAdmission, r.m.Now().Sub(j.began))
 	payer := quota.PayerFor(j.Actor, j.GetRequest()) // A job that is answered meanwhile lets go of its request.
 	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
 	r.propose(j, c.shard, func(result shard.Result) {

@@ -87,6 +87,9 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 		response.Id = id
 		reply(response)
 	}
+	if request.Writes() {
+		r.m.Observe(machine.StageIntake, waited)
+	}
 	switch {
 	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
 		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())

@@ -82,6 +82,10 @@ func (p *Process) Now() machine.Instant { return clock.Now() }
 func (p *Process) Wall() time.Time      { return time.Now() }
 func (p *Process) Log() *slog.Logger    { return p.config.Log }
 
+func (p *Process) Observe(stage machine.Stage, took time.Duration) {
+	p.loop.metrics.stages[stage].Observe(took.Seconds())
+}
+
 func (p *Process) Random() uint64 {
 	var b [8]byte
 	_, _ = rand.Read(b[:]) // It never fails.

@@ -131,6 +131,8 @@ func (m *Machine) Wall() time.Time   { return time.Unix(1_700_000_000, int64(m.N
 func (m *Machine) Random() uint64    { return m.world.Rand.Uint64() }
 func (m *Machine) Log() *slog.Logger { return m.log }
 
+func (m *Machine) Observe(machine.Stage, time.Duration) {}
+
 func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	w := m.world
 	if !topic.Allowed(m.self.Site, to.Site) {
