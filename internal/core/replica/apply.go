@@ -164,17 +164,11 @@ func (j *applyJob) finish() {
 	if g.roster() != before && g.node != nil {
 		g.switchRoster(before)
 	}
-	for len(g.committed) > 0 && lastIndexOf(g.committed[0]) <= g.applied.Index {
-		for _, m := range g.committed[0].Responses {
-			_ = g.node.Step(m)
-		}
-		g.committed = slices.Delete(g.committed, 0, 1)
-	}
+	g.reportApplied()
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
 		g.lead.stopwatch.apply(g.host.m, j)
 	}
-	g.log.release(g.applied.Index)
 	began := g.host.m.Now()
 	if g.state.Applied(j.batch); g.lead != nil {
 		g.host.applying += j.took + g.host.m.Now().Sub(began)
@@ -184,8 +178,24 @@ func (j *applyJob) finish() {
 	g.host.saveLargest()
 }
 
-func lastIndexOf(request *raftpb.Message) uint64 {
-	return request.Entries[len(request.Entries)-1].GetIndex()
+// reportApplied tells Raft exactly how far the state machine has come, which may be the middle of a request, and frees
+// the entries that both are done with. Raft reads the others before it campaigns, and panics if they are not in memory.
+func (g *Group) reportApplied() {
+	for len(g.committed) > 0 && g.committed[0].Entries[0].GetIndex() <= g.applied.Index {
+		request := g.committed[0]
+		n := min(len(request.Entries), int(g.applied.Index+1-request.Entries[0].GetIndex()))
+		response := request.Responses[0]
+		response.Entries, request.Entries = request.Entries[:n], request.Entries[n:]
+		_ = g.node.Step(response)
+		if len(request.Entries) == 0 {
+			g.committed = slices.Delete(g.committed, 0, 1)
+		}
+	}
+	done := g.applied.Index
+	if g.node != nil {
+		done = min(done, g.node.BasicStatus().Applied) // It may have been restarted during the job, and have yet to offer them again.
+	}
+	g.log.release(g.applied.Index, done)
 }
 
 func dataBytes(entries []*raftpb.Entry) (n int) {

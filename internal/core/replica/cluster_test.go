@@ -38,10 +38,11 @@ type cluster struct {
 	acknowledged []int      // by group: how much of that a leader has answered for
 	// told has, by group, when each value was acknowledged, and when each Lossy Restart was first applied.
 	told       []map[string]time.Duration
-	mayForget  bool // then the history is whatever the last leader holds
-	lazy       bool // lists write their values only when they are told to settle
-	rereads    bool // lists read an earlier value for each that they add
-	tolerant   bool // lists load although some of their values are damaged
+	mayForget  bool   // then the history is whatever the last leader holds
+	lazy       bool   // lists write their values only when they are told to settle
+	rereads    bool   // lists read an earlier value for each that they add
+	tolerant   bool   // lists load although some of their values are damaged
+	ballast    []byte // lists store it beside each value that they add
 	vouchAfter time.Duration
 	written    int
 	messages   map[machine.Topic]int
@@ -388,6 +389,9 @@ func (l *list) Apply(b keyspace.Batch, entries iter.Seq[Entry]) error {
 			if _, err := b.Get(l.key(len(value) * (l.length + len(l.fresh)) % (l.length + len(l.fresh) + 7))); err != nil {
 				return err
 			}
+		}
+		if l.cluster.ballast != nil {
+			b.Set(l.group.ID().key('b'), l.cluster.ballast)
 		}
 		l.fresh, l.waiting = append(l.fresh, value), append(l.waiting, value)
 	}

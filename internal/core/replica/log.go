@@ -97,9 +97,9 @@ func (l *raftLog) cut(index uint64) {
 	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
 }
 
-// release lets go of the memory of the entries up to applied that can be read back.
-func (l *raftLog) release(applied uint64) {
-	for i := l.firstRecent(); i <= applied && l.store.readable(l.slot(i).at); i++ {
+// release notes what is applied, and lets go of the memory of the entries up to unneeded that can be read back.
+func (l *raftLog) release(applied, unneeded uint64) {
+	for i := l.firstRecent(); i <= unneeded && l.store.readable(l.slot(i).at); i++ {
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
 	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })

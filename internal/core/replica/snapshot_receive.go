@@ -176,7 +176,7 @@ func (g *Group) installed(in *incoming, loadErr error) {
 	g.log.adoptTerm(in.offer.Term)
 	if g.log.holds(at) && at.index+1 >= g.log.firstRecent() && !in.offer.Seed {
 		g.log.head.Commit = max(g.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
-		g.log.release(at.index)
+		g.log.release(at.index, at.index)
 	} else {
 		g.log.restartAt(at)
 	}
