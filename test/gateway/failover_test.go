@@ -97,7 +97,7 @@ func TestWritesThatACutMakesImpossibleAreNotHeld(t *testing.T) {
 	healing := time.AfterFunc(8*time.Second, func() { _ = c.Heal() })
 	defer healing.Stop()
 
-	request, err := http.NewRequestWithContext(t.Context(), "PUT", west+s.record("k"), strings.NewReader("1"))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, west+s.record("k"), strings.NewReader("1"))
 	c.Must(err)
 	request.Header.Set(s.bearer[0], s.bearer[1])
 	response, err := http.DefaultClient.Do(request)
