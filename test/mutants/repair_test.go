@@ -29,7 +29,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: close a gap by index alone",
-		[]edit{{"replica/gap.go", "before > commit && term == first", "before > commit"}},
+		[]edit{{"replica/gap.go", "before > commit && (term == first || term == f.termBefore)", "before > commit"}},
 		catcher{"internal/core/replica", "TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt"},
 	},
 	{

@@ -27,6 +27,8 @@ type fragment struct {
 	slots []slot
 	// entries is nil as the log is replayed. Later it has one for each slot, which is nil if that has not been read.
 	entries []*raftpb.Entry
+	// termBefore is that of the entry that the first one followed, or zero if that is not known.
+	termBefore uint64
 }
 
 func (f *fragment) last() position {
@@ -56,7 +58,7 @@ func (l *raftLog) continuation(f *fragment) uint64 {
 		}
 	}
 	before, first := f.first-1, f.slots[0].term
-	if term, err := l.Term(before); err == nil && (before == commit && term <= first || before > commit && term == first) {
+	if term, err := l.Term(before); err == nil && (before == commit && term <= first || before > commit && (term == first || term == f.termBefore)) {
 		return f.first
 	}
 	return 0
@@ -139,7 +141,7 @@ func (s *logStore) fill(fragments ...*fragment) {
 // split returns the entries before an index, which is from the first to one past the last, and the rest.
 func (f *fragment) split(index uint64) (before, rest *fragment) {
 	n := index - f.first
-	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n]}, &fragment{index, f.slots[n:], f.entries[n:]}
+	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n], f.termBefore}, &fragment{index, f.slots[n:], f.entries[n:], f.termAt(index - 1)}
 }
 
 // readable returns the stretches of a fragment that have been read.
@@ -233,7 +235,7 @@ func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) 
 	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.Entries); {
 	case found != nil:
 		f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
-		g.gapSearch.lacking = nil
+		f.termBefore, g.gapSearch.lacking = 0, nil
 		g.log.join()
 		g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
 		if !g.log.hasGap() {
@@ -289,7 +291,7 @@ func (l *raftLog) leadingUpTo(next position, after uint64) (found []*fragment) {
 		}
 		f, _ = f.split(next.index)
 		_, f = f.split(first)
-		found = append(found, &fragment{first, slices.Clone(f.slots), slices.Clone(f.entries)})
+		found = append(found, &fragment{first: first, slots: slices.Clone(f.slots), entries: slices.Clone(f.entries)})
 	}
 	return found
 }

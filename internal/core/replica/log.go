@@ -66,7 +66,7 @@ func (l *raftLog) holds(p position) bool {
 func (l *raftLog) append(entries []*raftpb.Entry) {
 	l.cut(entries[0].GetIndex())
 	for _, e := range entries {
-		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e)})
+		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e, l.last().term)})
 	}
 	l.remember(entries)
 }

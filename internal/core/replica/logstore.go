@@ -98,8 +98,11 @@ func (s *logStore) path(number uint32) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d.log", number))
 }
 
-func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry) location {
-	return s.record(recordEntry, id, func(b []byte) []byte { return appendEntry(appendNumbers(b, e.GetIndex()), e) })
+// writeEntry also records the term of the entry before, by which a start can tell what a fragment follows. See gap.go.
+func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry, termBefore uint64) location {
+	return s.record(recordEntry, id, func(b []byte) []byte {
+		return appendNumbers(appendEntry(appendNumbers(b, e.GetIndex()), e), termBefore)
+	})
 }
 
 func (s *logStore) writeHead(l *raftLog) {

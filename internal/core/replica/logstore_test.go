@@ -35,7 +35,7 @@ func syncTestLog(t *testing.T, s *logStore) {
 func recycle(t *testing.T, fs vfs.FS, payload []byte, padding int) *logStore {
 	s, _ := openTestLog(t, fs)
 	write := func(index uint64, data []byte) {
-		s.writeEntry(1, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data})
+		s.writeEntry(1, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}, 0)
 		syncTestLog(t, s)
 	}
 	write(1, payload)
@@ -67,8 +67,8 @@ func TestDamageToAnyByteOfARecordIsToldFromATornEnd(t *testing.T) {
 	for offset := uint32(0); ; offset++ {
 		fs := vfs.NewMem()
 		s, _ := openTestLog(t, fs)
-		damaged := s.writeEntry(1, &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1)), Data: []byte("first")})
-		s.writeEntry(1, &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("second")})
+		damaged := s.writeEntry(1, &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1)), Data: []byte("first")}, 0)
+		s.writeEntry(1, &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("second")}, 0)
 		if syncTestLog(t, s); offset == damaged.size {
 			return
 		}

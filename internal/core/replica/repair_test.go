@@ -220,12 +220,14 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 	fs := vfs.NewMem()
 	s, _ := openTestLog(t, fs)
-	write := func(term, index uint64) location { return s.writeEntry(1, entryAt(term, index)) }
-	for index := range uint64(3) {
-		write(1, index+1)
+	write := func(term, index, termBefore uint64) location {
+		return s.writeEntry(1, entryAt(term, index), termBefore)
 	}
-	lost := write(2, 3)
-	write(2, 4)
+	for index := range uint64(3) {
+		write(1, index+1, min(index, 1))
+	}
+	lost := write(2, 3, 1)
+	write(2, 4, 2)
 	l := newRaftLog(1, s)
 	l.head.Term, l.head.Commit = 2, 4
 	l.saveHead()

@@ -242,7 +242,8 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	}
 	switch kind {
 	case recordEntry:
-		p.place(d.number(), slot{term: d.number(), at: at}, r.gaps)
+		e := d.entry(d.number())
+		p.place(e.GetIndex(), slot{e.GetTerm(), at}, d.number(), r.gaps)
 	case recordHead:
 		p.head = &replicapb.Head{}
 		d.require(p.head.UnmarshalVT(d.rest) == nil)
@@ -250,7 +251,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 			p.commit = p.head.Commit
 			for _, f := range p.fragments {
 				for ; len(f.slots) > 0 && f.first <= p.head.BaseIndex; f.first++ {
-					f.slots = f.slots[1:]
+					f.slots, f.termBefore = f.slots[1:], f.slots[0].term
 				}
 			}
 		}
@@ -262,7 +263,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	return !d.bad
 }
 
-func (p *replayed) place(index uint64, s slot, gaps int) {
+func (p *replayed) place(index uint64, s slot, termBefore uint64, gaps int) {
 	var f *fragment
 	if n := len(p.fragments); n > 0 && p.gaps == gaps {
 		f = p.fragments[n-1]
@@ -272,9 +273,11 @@ func (p *replayed) place(index uint64, s slot, gaps int) {
 		if p.gaps = gaps; gaps == 0 {
 			p.fragments = nil
 		}
-		p.fragments = append(p.fragments, &fragment{first: index, slots: []slot{s}})
+		p.fragments = append(p.fragments, &fragment{first: index, slots: []slot{s}, termBefore: termBefore})
 	case f.termAt(index) == s.term:
 		f.slots[index-f.first] = s // it was only carried forward, out of a segment that was to be retired
+	case index == f.first:
+		f.slots, f.termBefore = []slot{s}, termBefore
 	default:
 		f.slots = append(f.slots[:index-f.first], s)
 	}

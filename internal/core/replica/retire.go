@@ -112,7 +112,8 @@ func (l *raftLog) carryForward(through uint32, after uint64) {
 		return
 	}
 	for i, e := range l.recent[len(l.recent)-len(kept):] {
-		kept[i].at = l.store.writeEntry(l.id, e)
+		termBefore, _ := l.Term(e.GetIndex() - 1) // it is the base or later
+		kept[i].at = l.store.writeEntry(l.id, e, termBefore)
 	}
 }
 
