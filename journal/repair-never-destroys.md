@@ -70,16 +70,23 @@ Each of these lost a record, or stopped a shard, in a version that passed all ou
 - **A put over a record that was only unreadable for a moment** left its tenant's size wrong. That now waits a minute, unless all three copies fail their checksum.
 - **The only copy of an acknowledged write lay beyond a gap** that nobody could fill, since the others had trimmed those entries. The replica dropped it (seed 1000001732).
   It now sends its last entries along as it asks, and a replica whose log they carry on takes them.
+- **Whole entries were dropped after a gap that had hit none of theirs** (seed 1000003140). They began a new term, so no replica could tell what they followed. Each record now has the term before it.
 - A start that had to rewrite a manifest's mirror failed on a full disk.
 
 Two mistakes were the tests' own. Bits that we flipped in the simulated disk's memory were gone after a power loss, so the first stories with restarts proved
 nothing. And the first version of the simulator's fault went on flipping bits in values that nobody had read, and in values that only one store had yet, until no
 copy of some was left. It now hits only records that three stores have, and waits until the last flips are gone.
 
+Of 2,200 seeds with damaged disks, run as these were mended (`make simulate FROM=1000001001 SEEDS=1500` and `FROM=1000003001 SEEDS=700`), three failed: the two above, and 1000003054.
+So did seed 1420 of 1,500 of `TestRandomDamage`. Those last two are not mended, and only 120 seeds have been run since the last mend.
+
 ## What is left
 
 - A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, after a restart or a hold, when the other region has overwritten it.
 - It stops too if both copies of its index are damaged on all three replicas, even in different pages. Nothing is deleted then, but nothing merges the three.
+- A deposed shard cannot rejoin if what it needs to undo a write is lost on its three replicas (seed 1000003054). Its tenants are served by the other region, and it should ask to be re-seeded.
+- In seed 1420 of `TestRandomDamage` one value ends up damaged on all three replicas. The third had been erased for missing a restart. That keeps a replica's store but
+  not its log, and we suppose that the log had the last sound copy.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.
 - Damage that nobody reads is found at a start, or within a day by compaction.
