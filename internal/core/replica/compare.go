@@ -26,6 +26,8 @@ type comparison struct {
 	// have acknowledged writes since the group's last Restart, so their loss needs another.
 	forked bool
 
+	leftOutOf *replicapb.Era // a later era that began without it
+
 	owed doubt // its own, and all that other copies have told it of
 }
 
@@ -52,6 +54,10 @@ func (g *Group) suspect() {
 // its floor with no leader, because the log that set the floor may itself have been lost since.
 func (g *Group) compare() {
 	if g.installing || g.compared && g.leader != nil {
+		return
+	}
+	if g.leftOutOf != nil {
+		g.judgeLeftOut()
 		return
 	}
 	if g.compared && !g.log.last().before(g.floor) {

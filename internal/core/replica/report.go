@@ -69,7 +69,7 @@ func (g *Group) pollAll() {
 
 // consulted lists the other nodes that may know of the group.
 func (g *Group) consulted() []string {
-	return without(union(g.placement, g.picture().voters), g.host.name)
+	return without(union(union(g.placement, g.picture().voters), g.leftOutOf.GetHeirs()), g.host.name)
 }
 
 // reportNoCopy answers for a group that this node has no copy of. It may be a voter that was wiped.
@@ -82,9 +82,7 @@ func (h *Host) reportNoCopy(to *peer, question envelope) {
 }
 
 func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
-	if !g.followEra(r.Era) {
-		return
-	}
+	g.followEra(r.Era)
 	known := g.reports[from.name]
 	if r.Echo == g.nonce || known.GetEcho() != g.nonce || known.GetNonce() != r.Nonce {
 		g.reports[from.name] = r

@@ -80,9 +80,7 @@ func (g *Group) votesUnderAnother(than *peer) bool {
 
 func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 	h := g.host
-	if !g.followEra(offer.Era) {
-		return
-	}
+	g.followEra(offer.Era)
 	verdict := g.judge(from, offer)
 	if verdict == replicapb.Reply_MORE {
 		g.abortIncoming()
