@@ -2,10 +2,14 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -72,4 +76,85 @@ func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 	equal(c, "that East blames the witness", c.hasAlarm(east, "witness"), false)
 	c.must(east, vouch("disks"))
 	c.servesAgain(reads)
+}
+
+// The five machines that return are on copies of their disks, so they see just what they would if the power had failed
+// when those were taken. If West went on, on the strength of what East's two hold, it would undo a write that both regions had.
+func TestWestWaitsForTheMachineThatMayHaveItsLastWrites(t *testing.T) {
+	c := newCluster(t)
+	c.create("zenith", west)
+	copies := map[pb.Region][]*vfs.MemFS{east: c.disks(east), west: c.disks(west)}
+	write := put("zenith", "a", "1", "")
+	write.GetCommit().Both = true
+	read := get("zenith", "a", c.must(west, write).GetCommit().Token)
+	c.Run(time.Second)
+
+	c.kill(east)
+	c.restartWith(west, copies[west])
+	for i, n := range c.nodes[east][1:] {
+		c.startNode(east, n, copies[east][i+1])
+	}
+	c.Run(10 * time.Minute)
+	c.expect(pb.Code_CODE_FENCED, west, get("zenith", "a", ""))
+	c.expect(pb.Code_CODE_FENCED, west, put("zenith", "a", "2", ""))
+
+	late := c.nodes[east][0]
+	c.startNode(east, late, late.disk)
+	c.converge()
+	c.must(east, read)
+	c.must(west, read)
+	equal(c, "the stranded writes", len(c.ledger(west)), 0)
+}
+
+// An operator who knows only that West's disks are current need say nothing of East's, and no write is at risk.
+func TestAVouchForWestEndsItsWaitThoughEastsOtherMachinesAreUp(t *testing.T) {
+	c := newCluster(t)
+	reads := c.blackout((*node).kill)
+	c.Run(time.Minute)
+	c.must(west, vouch("region"))
+	c.awaitOwner("acme", west)
+	c.eventually("West writes", func() bool { return c.do(west, put("acme", "b", "1", "")).GetError() == nil })
+	c.must(west, reads[1])
+
+	late := c.nodes[east][0]
+	c.startNode(east, late, late.disk)
+	c.converge()
+	equal(c, "the stranded writes", len(c.ledger(west)), 1)
+}
+
+// East's directory runs, so nothing is taken over, and only the shards that the missing machine had wait.
+func TestAVouchForWestEndsTheWaitOfShardsWhosePeersHaveNoLeader(t *testing.T) {
+	c := newClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+	for i := range 16 {
+		c.create(fmt.Sprint("shop-", i), west)
+	}
+	writable := func() (n int) {
+		for i := range 16 {
+			if c.do(west, put(fmt.Sprint("shop-", i), "a", "1", "")).GetError() == nil {
+				n++
+			}
+		}
+		return n
+	}
+	missing := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool {
+		return !slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == replica.DirectoryGroup })
+	})]
+	c.kill(east)
+	c.kill(west)
+	c.start(west)
+	for _, n := range c.nodes[east] {
+		if n != missing {
+			c.startNode(east, n, n.disk)
+		}
+	}
+	c.Run(time.Minute)
+	if n := writable(); n == 0 || n == 16 {
+		t.Fatalf("West writes %d of its 16 tenants, and only some were to wait", n)
+	}
+	c.must(west, vouch("region"))
+	c.eventually("West writes all its tenants", func() bool { return writable() == 16 })
+
+	c.startNode(east, missing, missing.disk)
+	c.converge()
+	equal(c, "the stranded writes", len(c.ledger(west)), 0)
 }

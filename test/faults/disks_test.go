@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/local"
@@ -104,6 +105,23 @@ func TestBothRegionsComeBackWithoutOneMachine(t *testing.T) {
 			r.finishUnharmed()
 		})
 	}
+}
+
+// East's two machines answer West's probes, but cannot confirm it. Nobody says anything of their disks.
+func TestWestAloneIsVouchedForAfterBothRegionsLosePower(t *testing.T) {
+	r := start(t, local.Options{})
+	last := r.write(west, westShop)
+	r.powerOff("east")
+	r.powerOff("west")()
+	r.check(errors.Join(r.cluster.Start("east-1"), r.cluster.Start("east-2")))
+	outlastLease()
+	r.refusedByAll(west, r.newWrite(westShop))
+	r.must(west, vouch("region"))
+	r.must(west, read(westShop, "note", last.Token))
+	r.writesAll(west, slices.Concat(allTenants(west), allTenants(east))...)
+	r.check(r.cluster.Start("east-0"))
+	r.returnAndFailBack(east)
+	r.finishAfter(1)
 }
 
 func TestADamagedFileIsHealed(t *testing.T) {

@@ -675,6 +675,26 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestErasingARivalHistoryReportsALoss"},
 	},
 	{
+		"erase a replica as soon as it hears that a vouch left it out",
+		[]edit{{"replica/era.go", "\tg.leftOutOf = era", `g.erase("left out")`}},
+		catcher{"internal/core/replica", "TestALeftOutReplicaKeepsTheLastCopyOfAWrite"},
+	},
+	{
+		"let a left-out replica join an era whose Restart may be committed",
+		[]edit{{"replica/era.go", "return !lacks(r.PendingLineage)", "return true"}},
+		catcher{"internal/core/replica", "TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory"},
+	},
+	{
+		"let a left-out replica join an era that is going on without it",
+		[]edit{{"replica/era.go", "case !heardAll || working:", "case !heardAll || working && false:"}},
+		catcher{"internal/core/replica", "TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork"},
+	},
+	{
+		"let a shard on unproved disks go on because its twin's nodes are up and it has no leader",
+		[]edit{{"mirror/upkeep.go", "twinSilent && standing.Vouched", "twinSilent && (standing.Vouched || standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute)"}},
+		catcher{"internal/core", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
+	},
+	{
 		"let a standing word cover an emptied disk",
 		[]edit{{"replica/report.go", "VouchAfter > 0 && g.log.head.CaughtUp", "VouchAfter > 0"}},
 		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverAnEmptiedDisk"},

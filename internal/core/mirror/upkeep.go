@@ -57,8 +57,11 @@ func (s *stream) tend(standing lease.Standing) {
 	// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
 	// since acknowledged, or sent to the twin, and a later takeover would strand those. The word is a vouch, or, for a
 	// shard that had compared logs with the twin and was rejoining, the order to take over.
+	//
+	// A vouch holds even if the link is up, since the twin's replicas may be waiting for a machine that will never return.
+	// What they hold cannot confirm this shard in its place: see model/blackout.pml.
 	compared := due && a.CatchingUp() && !standing.Elected
-	alone := twinGone && (standing.Vouched || ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED)
+	alone := twinSilent && standing.Vouched || twinGone && ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
 	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
 	// serve records that a takeover has outdated, and it goes on waiting if it knows of one.
 	resumes := a.Proved && twinSilent && standing.Deposed != a.Region
