@@ -94,6 +94,9 @@ func Run(seed uint64, logs slog.Handler) Result {
 	if plan := rand.New(rand.NewPCG(seed, 61)); plan.IntN(2) == 0 {
 		ordeals = append(ordeals, func() { r.blackOut(plan) })
 	}
+	if plan := rand.New(rand.NewPCG(seed, 62)); plan.IntN(2) == 0 {
+		ordeals = append(ordeals, func() { r.awaitLatecomer(plan) })
+	}
 	return r.through(ordeals...)
 }
 
