@@ -44,7 +44,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: delete the keys of a replica that is left behind",
-		[]edit{{"replica/erase.go", "g.giveUp(why, !g.unplaced())", "g.giveUp(why, false)"}},
+		[]edit{{"replica/erase.go", "g.giveUp(why, !g.unplaced(), false)", "g.giveUp(why, false, false)"}},
 		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
 	},
 	{

@@ -700,6 +700,11 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverAnEmptiedDisk"},
 	},
 	{
+		"let a standing word cover lost entries once the replica has missed a Restart",
+		[]edit{{"replica/erase.go", "g.log.head.CaughtUp && !g.stateless", "!g.stateless"}},
+		catcher{"internal/core/replica", "TestComingLateDoesNotMakeUpForHavingLostEntries"},
+	},
+	{
 		"take a standing word for proof",
 		[]edit{{"replica/absent.go", "len(g.lacking(proved, voters))", "len(g.lacking(presumed, voters))"}},
 		catcher{"internal/core/replica", "TestAStandingWordGoesOnAfterAPowerLossAndSaysSo"},

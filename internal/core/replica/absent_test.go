@@ -226,3 +226,42 @@ func TestErasingARivalHistoryReportsALoss(t *testing.T) {
 	c.settle()
 	c.wantLossy(2)
 }
+
+// a is erased for having missed a Restart. It acknowledged nothing after that, so it has forgotten nothing that counts.
+func TestAStandingWordCoversAReplicaThatWasErasedForComingLate(t *testing.T) {
+	for name, writes := range map[string]int{"with only a log": 1, "with a checkpoint": 300} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b, third := armed(t, 2*time.Second)
+			c.write(writes)
+			c.kill(c.nodes...)
+			c.start(b, third)
+			c.write(3)
+			c.Run(time.Second)
+			c.kill(b, third)
+			c.start(a, third)
+			c.write(1)
+			c.start(b)
+			c.settle()
+		})
+	}
+}
+
+// a has lost entries, and for all that it knows they included that Restart, and writes that only b shared with it.
+func TestComingLateDoesNotMakeUpForHavingLostEntries(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.isolate(a)
+	a.lists[0].group.distrustLog()
+	a.lists[0].group.log.saveHead()
+	a.host.syncer.request()
+	c.Run(time.Second)
+	c.kill(c.nodes...)
+	c.heal()
+	c.start(b, third)
+	c.write(3)
+	c.Run(time.Second)
+	c.kill(b, third)
+	c.start(a, third)
+	c.wantWaiting(a, third)
+	c.start(b)
+	c.settle()
+}

@@ -76,7 +76,7 @@ func (g *Group) compare() {
 	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
 		committed, _ := g.lineage()
 		g.forked = !holdsMark(p.main, lastMark(committed))
-		g.erase("the group has restarted since this disk was part of it")
+		g.eraseOutdated("the group has restarted since this disk was part of it")
 		return
 	}
 	voter := slices.Contains(p.voters, g.host.name)

@@ -11,12 +11,19 @@ var errAbandoned = errors.New("the group has left its history behind")
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
 // head says that the keys are abandoned.
-func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced()) }
+func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced(), false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.
-func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false) }
+func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false, false) }
 
-func (g *Group) giveUp(why string, keepKeys bool) {
+// eraseOutdated is erase for a replica that lacks a committed Restart. The voters that committed it have all that this
+// one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
+// If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
+func (g *Group) eraseOutdated(why string) {
+	g.giveUp(why, !g.unplaced(), g.log.head.CaughtUp && !g.stateless && !g.forked && !g.unplaced())
+}
+
+func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	h := g.host
 	if g.erasing || g.installing {
 		return
@@ -32,6 +39,11 @@ func (g *Group) giveUp(why string, keepKeys bool) {
 	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {
 		next.log.head.Abandoned, finish = true, g.keys.Save
+	}
+	if next.log.head.CaughtUp = caughtUp; caughtUp {
+		next.log.adoptTerm(g.term())
+	}
+	if keepKeys || caughtUp {
 		next.log.saveHead()
 	}
 	h.syncer.request()
@@ -43,7 +55,7 @@ func (g *Group) giveUp(why string, keepKeys bool) {
 			if !isDamage(err) {
 				h.must(err, "erasing a copy")
 			}
-			if h.remove(g); keepKeys {
+			if h.remove(g); keepKeys || caughtUp {
 				h.openGroup(next)
 			}
 			h.Place(g.id, g.placement)
