@@ -28,6 +28,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
 - [A re-seed keeps the old records](a-re-seed-keeps-the-old-records.md): two banks of keys, one switch, and a few shards at a time
 - [What needs a human](what-needs-a-human.md): going on with a machine missing, and why agreement is not proof
+- [Both regions lose power](both-regions-lose-power.md): why the region that is whole must wait too, and a vouch that lost a write
 - [Possible losses](possible-losses.md): why neither region can prove a disk current, and sixteen bytes that can
 - [Proving the link before a move](proving-the-link.md): one echoed clock, and the window that no design closes
 - [Zeros that were not true](zeros-that-were-not-true.md): lower bounds, and three ways to ask a region that is cut off

@@ -44,7 +44,7 @@ It is narrower than the command, because it does not cover an emptied disk: each
 
 We first meant it to share the command's path, which begins a new era and erases any replica that was left out. On paper that loses a write although the word is true. B begins
 the era on C's report, C dies before B has caught up, and A returns with the only other copy, and is erased. So the standing word begins no era, and A is erased only
-once B and C have both committed the `Restart`. The command still has that window, but its word is that A will not return.
+once B and C have both committed the `Restart`. The command had that window until [we closed it](both-regions-lose-power.md#a-vouch-that-lost-a-write).
 
 ## What we did not build
 
@@ -54,7 +54,7 @@ After a real power loss, with no standing word, the shard still waits, and so do
 |---|---|
 | Acknowledge on all three replicas, and record in the other region when one drops out | It is a proof. But every write waits for the slowest disk, and a machine that fails in a cut stops its shards' writes, against P4 |
 | Take a machine that has long been dead out of the voters, even with none to replace it | Also a proof, but only for a machine that died well before the power loss, and only regions of three nodes lack it today |
-| Let B and C tell West what they hold without voting, and let West take over | Safe, since the write is then stranded on A and reaches the ledger if A returns. It needs the state that a log would lead to without applying it, and a doubt that East's directory cannot agree. **So West's wait is not one that safety demands.** It is the next thing to build |
+| Let B and C tell West what they hold without voting, and let West take over | We thought it safe, since East's write is then stranded on A and reaches the ledger if A returns. [It is not](both-regions-lose-power.md): West's own disks may be old too |
 
 Going on after a timeout by default, with a loss window, would have been one line. It makes the second run lose a write that waiting keeps, so it would weaken P6.
 
