@@ -259,9 +259,9 @@ func TestComingLateDoesNotMakeUpForHavingLostEntries(t *testing.T) {
 	c.start(b, third)
 	c.write(3)
 	c.Run(time.Second)
-	c.kill(b, third)
-	c.start(a, third)
-	c.wantWaiting(a, third)
+	c.kill(b)
+	c.start(a)
+	c.wantWaiting(a)
 	c.start(b)
 	c.settle()
 }
