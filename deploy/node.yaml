@@ -26,7 +26,7 @@ certs: /etc/homeport/certs
 admin-token-file: /etc/homeport/admin.token
 log-format: json
 # manual-failover: false
-# lease: 5s # this one may differ between nodes, and be changed by a rolling restart
+# lease: 3.25s # this one may differ between nodes, and be changed by a rolling restart
 # replace-after: 5m
 # default-quota: 1GiB # the most that a tenant without a quota of its own may hold; by default there is no limit
 # vouch-after: 2m # off unless set; read docs/runbooks/needs-a-human.md first

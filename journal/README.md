@@ -12,6 +12,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
 - [Which exceptions to one writer could be closed](what-no-design-can-do.md): presence, doubts, and why the rest must stand
 - [Epochs that still fell](epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
+- [A quicker takeover](a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
 - [A survivor needs no human](a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk
 - [A late ask, and two vouches](a-late-ask-and-two-vouches.md): two writers with no operator, and why neither the model nor the simulator had found them
 - [The length of a lease](the-length-of-a-lease.md): a setting in which nodes may differ, and both ends of its trade

@@ -53,6 +53,8 @@ No run gave a wrong answer or lost a write. Each takes the silence and 0.4 to 0.
 
 ## The default stays at 5 s
 
+It [was shortened later](a-quicker-takeover.md).
+
 It meets the 8 s, and **misses the aim of 4 s.** Only a lease under 3 s reaches that, and at 2 s a region that stands still for three seconds is taken over.
 A death comes seldom, and then costs four seconds more. A false takeover strands acknowledged writes, which someone must reconcile, and we have no figures on how
 often a real region stalls. An operator who has them can set `--lease 2s`, and watch `homeport_lease_lapses`.

@@ -45,7 +45,7 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.StringVar(&c.AdminTokenFile, "admin-token-file", "", "a file with a bearer token that is always an admin's")
 	flags.BoolVar(&c.ManualFailover, "manual-failover", false, "take over the other region only on an operator's order")
 	flags.DurationVar(&c.Lease, "lease", time.Duration(lease.Default),
-		"the length of this region's lease, 2s to 5s; the region is taken over once it has been silent for a fifth longer. Nodes may differ")
+		"the length of this region's lease, 2s to 5s; the region is taken over once all its nodes have been silent for a fifth longer. Nodes may differ")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", directory.DefaultReplaceAfter,
 		"how long a node may be away before its copies are rebuilt on others")
 	flags.DurationVar(&c.VouchAfter, "vouch-after", 0,

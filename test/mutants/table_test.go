@@ -429,6 +429,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
 	},
 	{
+		"probe only the nodes that have stalled",
+		[]edit{{"lease/link.go", "l.tried += len(peers)", ""}},
+		catcher{"internal/core", "TestARegionThatOnlyStallsIsNotTakenOver"},
+	},
+	{
+		"let the witness ignore nodes that still run",
+		[]edit{{"witness/witness.go", "e.GetPing() != nil &&", "false &&"}},
+		catcher{"internal/core", "TestARegionThatOnlyStallsIsNotTakenOver"},
+	},
+	{
 		"tell a waiting directory of a vote",
 		[]edit{{"witness/life.go", "s.backlog, a.OtherBacklog = ", "a.Voted = s.voted\ns.backlog, a.OtherBacklog = "}},
 		catcher{"internal/core/witness", "TestItTellsOfNoVoteThatALateAskMayRelease"},

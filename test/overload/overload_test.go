@@ -76,7 +76,7 @@ func TestAFloodDuringACutIsShedAndCostsNoLease(t *testing.T) {
 	c.Must(c.Cut())
 	stop, acknowledged := flood(c.Client()), 0
 	quiet := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "quiet", Ops: []*pb.Op{{Key: "k", Value: []byte("1")}}}}}
-	for end := time.Now().Add(2 * lease.Default.Silence()); time.Now().Before(end); acknowledged++ {
+	for end := time.Now().Add(2 * lease.Longest.Silence()); time.Now().Before(end); acknowledged++ {
 		ended := make(chan client.Result, 1)
 		east.Send(client.Call{Request: quiet, Once: true, Done: func(r client.Result) { ended <- r }})
 		if result := <-ended; result.Err != nil {

@@ -15,6 +15,7 @@ type keeper struct {
 	config Config
 	region pb.Region
 	share  *share
+	link   *link
 
 	charter *leasepb.Charter
 	// incarnation is the nonce of the directory's last whole restart on disks that were not proved current.
@@ -48,9 +49,9 @@ type keeper struct {
 
 // newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
 // followed it, so every lease that it gave counts from before now. Nobody knows how long those were.
-func newKeeper(c Config, s *share, now machine.Instant) *keeper {
+func newKeeper(c Config, v *view, now machine.Instant) *keeper {
 	return &keeper{
-		config: c, region: s.region, share: s,
+		config: c, region: v.share.region, share: &v.share, link: &v.link,
 		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), farLength: Longest, vouched: now,
 	}
 }
@@ -138,7 +139,7 @@ func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
 		return leasepb.Accusation_ACCUSATION_ORDERED
 	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
 		return leasepb.Accusation_ACCUSATION_NONE
-	case now.Sub(max(k.awake, k.farHeard)) >= k.farLength.Silence():
+	case k.farLength.Lost(now.Sub(max(k.awake, k.farHeard)), now.Sub(k.link.probed)):
 		return leasepb.Accusation_ACCUSATION_SILENT
 	default:
 		return leasepb.Accusation_ACCUSATION_NONE

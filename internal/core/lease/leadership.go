@@ -46,7 +46,7 @@ func (s *Service) leadership() *leadership {
 		return nil
 	}
 	if s.leading == nil {
-		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view.share, s.m.Now()), raftTerm: status.RaftTerm}
+		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
 	}
 	s.leading.refresh()
 	return s.leading

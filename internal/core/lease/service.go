@@ -126,6 +126,10 @@ func (s *Service) probe() {
 	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Far()) {
 		s.send(peer, ping)
 	}
+	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
+	if s.config.Witness != "" && s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers {
+		s.send(machine.Peer{Site: machine.Witness, Address: s.config.Witness}, ping)
+	}
 }
 
 // shareSources returns whom to ask for the lease now. While the leader is silent the directory's

@@ -20,7 +20,8 @@ const (
 	Shortest = Length(2 * time.Second)
 	// Longest outlasts two failed ones. Safety rests on it, so it can never be raised on a running cluster.
 	Longest = Length(5 * time.Second)
-	Default = Longest
+	// Default is the longest with which a dead region's tenants are writable within 4.5 s: see journal/a-quicker-takeover.md.
+	Default = Length(3250 * time.Millisecond)
 )
 
 // Check says why a length cannot be set, if it cannot.
@@ -51,9 +52,16 @@ func (l Length) WaitOut() time.Duration { return l.lasts() + l.lasts()/20 }
 // that may be 1% slow. Safety rests on it too. All that follows decides only how soon things happen.
 func discount(remaining time.Duration) time.Duration { return remaining - remaining/50 }
 
-// Silence is how long both the accuser and the witness must have missed a region before it is
+// Silence is how long both the accuser and the witness must have missed every node of a region before it is
 // taken over unasked. It exceeds WaitOut, so that region has stopped writing by then anyway.
 func (l Length) Silence() time.Duration { return l.lasts() + l.lasts()/5 }
+
+// Lost reports whether a region is to be taken over unasked, given how long ago its directory was heard, and how long ago
+// any of its nodes was. While some node still runs, the directory has probably only stalled, and gets as long as it
+// would with the longest lease. The accuser and the witness each apply this rule to what they have heard.
+func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
+	return min(directorySilent, nodesSilent) >= l.Silence() || directorySilent >= Longest.Silence()
+}
 
 // Steady is how long the witness must have heard an accuser without a break before it agrees unasked.
 // Otherwise it may itself have been away, and the accused has yet to be heard again.
@@ -87,6 +95,8 @@ const (
 	// probeEvery is how often a node probes the link, and probeOverdue how long it waits for its usual partner.
 	probeEvery   = 250 * time.Millisecond
 	probeOverdue = 2*probeEvery + probeEvery/2
+	// callers is how many of a region's nodes tell the witness that they run, while its lease is not being renewed.
+	callers = 16
 	// linkTimeout is how long after an answered probe was sent the link counts as up.
 	linkTimeout = 1600 * time.Millisecond
 	// contactTimeout is the same for the witness and the other region's directory.

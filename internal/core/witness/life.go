@@ -31,6 +31,8 @@ type side struct {
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
+	// pinged is when any of its nodes last said that it runs, as they do while their lease is not being renewed.
+	pinged machine.Instant
 	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
 	length      lease.Length
 	outstanding machine.Instant
@@ -144,7 +146,8 @@ func (l *life) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (grante
 	switch ask.GetAccusation() {
 	case leasepb.Accusation_ACCUSATION_NONE:
 	case leasepb.Accusation_ACCUSATION_SILENT:
-		agreed = granted && now.Sub(other.heard) >= other.length.Silence() && !ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
+		agreed = granted && other.length.Lost(now.Sub(other.heard), now.Sub(other.pinged)) &&
+			!ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
 	case leasepb.Accusation_ACCUSATION_ORDERED:
 		agreed = granted
 	case leasepb.Accusation_ACCUSATION_CONFIRMED:

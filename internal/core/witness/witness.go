@@ -37,6 +37,9 @@ func (w *Witness) Ready() bool { return w.ready.Load() }
 
 func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()
+	if e.GetPing() != nil && region.Valid() {
+		w.life.side(region).pinged = w.m.Now()
+	}
 	if ask == nil || !region.Valid() {
 		return
 	}

@@ -575,7 +575,7 @@ type Envelope_Nudge struct {
 }
 
 type Envelope_Ping struct {
-	// Between nodes of different regions.
+	// Between nodes of different regions. A ping also tells the witness that a node runs, and is not answered.
 	Ping *Stamp `protobuf:"bytes,7,opt,name=ping,proto3,oneof"`
 }
 

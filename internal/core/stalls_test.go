@@ -1,0 +1,135 @@
+package core_test
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+)
+
+var measureStalls = flag.Bool("stalls", false, "print the table of stalls in journal/a-quicker-takeover.md")
+
+// stall is something that stops for a while in a cluster of twelve machines a region. The first three hold the directory.
+type stall struct {
+	// survives is a length that must not have East taken over.
+	survives time.Duration
+	inCut    bool
+	begin    func(*cluster) (end func())
+}
+
+func pause(machines ...*sim.Machine) (resume func()) {
+	for _, m := range machines {
+		m.Pause()
+	}
+	return func() {
+		for _, m := range machines {
+			m.Resume()
+		}
+	}
+}
+
+func pauseInEast(count int) func(*cluster) func() {
+	return func(c *cluster) func() {
+		var machines []*sim.Machine
+		for _, n := range c.nodes[east][:count] {
+			machines = append(machines, n.machine)
+		}
+		return pause(machines...)
+	}
+}
+
+func loseWitnessToo(begin func(*cluster) func()) func(*cluster) func() {
+	return func(c *cluster) func() {
+		c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.East && to.Site == machine.Witness }
+		return begin(c)
+	}
+}
+
+func pauseWitness(c *cluster) func() { return pause(c.witness) }
+
+var stalls = map[string]stall{
+	"one directory machine":                      {time.Minute, false, pauseInEast(1)},
+	"two directory machines":                     {5 * time.Second, false, pauseInEast(2)},
+	"two directory machines, in a cut":           {5 * time.Second, true, pauseInEast(2)},
+	"all directory machines":                     {5 * time.Second, false, pauseInEast(3)},
+	"all directory machines, in a cut":           {5 * time.Second, true, pauseInEast(3)},
+	"all directory machines, without a witness":  {5 * time.Second, false, loseWitnessToo(pauseInEast(3))},
+	"all machines but one":                       {5 * time.Second, false, pauseInEast(11)},
+	"the whole region":                           {3 * time.Second, false, pauseInEast(12)},
+	"the witness":                                {time.Minute, false, pauseWitness},
+	"the witness, in a cut":                      {time.Minute, true, pauseWitness},
+	"the link":                                   {time.Minute, false, func(c *cluster) func() { c.sever(); return c.heal }},
+	"the link and the region's way to a witness": {3 * time.Second, false, func(c *cluster) func() { c.isolate(east); return c.heal }},
+}
+
+// outcome reports whether a stall of that length has East taken over, and whether its last node loses the lease.
+func (s stall) outcome(t *testing.T, length time.Duration) (deposed, lapsed bool) {
+	c := startCluster(t, 12)
+	c.Run(6 * time.Second)
+	if s.inCut {
+		c.cut()
+	}
+	watch := func(d time.Duration) {
+		for until := c.Now() + d; c.Now() < until; c.Run(50 * time.Millisecond) {
+			lapsed = lapsed || !c.nodes[east][11].core.Vitals().HoldsLease
+		}
+	}
+	end := s.begin(c)
+	watch(length)
+	end()
+	watch(8 * time.Second)
+	return c.status(west).Term > 1, lapsed
+}
+
+func TestARegionThatOnlyStallsIsNotTakenOver(t *testing.T) {
+	t.Parallel()
+	for name, s := range stalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if deposed, _ := s.outcome(t, s.survives); deposed {
+				t.Errorf("East was taken over after a stall of %v", s.survives)
+			}
+		})
+	}
+}
+
+// The time is the simulator's, so it is the same on every machine.
+func TestADeadRegionsTenantsAreWritableWithinFourAndAHalfSeconds(t *testing.T) {
+	c := newClusterOf(t, 12)
+	c.create("acme", east)
+	c.Run(6 * time.Second)
+	c.kill(east)
+	died := c.Now()
+	c.RunUntil(time.Minute, func() bool { return c.nodes[west][0].core.Vitals().Standing.Ripe })
+	c.epochOfAWrite(west, "acme")
+	took := c.Now() - died
+	if t.Log("the takeover took", took); took > 4500*time.Millisecond {
+		t.Fail()
+	}
+}
+
+func TestTheLongestStalls(t *testing.T) {
+	if !*measureStalls {
+		t.Skip("this only measures: add -stalls")
+	}
+	for _, name := range slices.Sorted(maps.Keys(stalls)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var kept, unnoticed time.Duration
+			for length := time.Second; length <= 8*time.Second; length += 250 * time.Millisecond {
+				deposed, lapsed := stalls[name].outcome(t, length)
+				if deposed {
+					break
+				}
+				if kept = length; !lapsed {
+					unnoticed = length
+				}
+			}
+			t.Logf("%s: keeps its lease for %v, and its tenants for %v", name, unnoticed, kept)
+		})
+	}
+}
