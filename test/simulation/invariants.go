@@ -95,18 +95,28 @@ func (f *fences) forgetTakeovers(region pb.Region) {
 // checkFences checks that no stranded write was acknowledged once its takeover was ripe. An answer
 // that another node passed on may have been on its way for any time, so those prove nothing.
 func (r *run) checkFences() {
-	strandedIn := map[string]uint64{}
+	strandedIn, listed := map[string]uint64{}, map[string]*history.Call{}
 	for _, call := range r.history.Calls {
 		for _, item := range call.Response.GetListStranded().GetItems() {
-			strandedIn[item.Token] = item.Term
+			strandedIn[item.Token], listed[item.Token] = item.Term, call
 		}
 	}
 	for _, call := range r.firstHand {
-		t := takeover{call.Region, strandedIn[call.Response.GetCommit().GetToken()]}
+		token := call.Response.GetCommit().GetToken()
+		if last := listed[token]; last != nil && r.disksLostBetween(last.End, call.Start) {
+			continue // the takeover that had stranded it was lost, and no ledger has listed it since
+		}
+		t := takeover{call.Region, strandedIn[token]}
 		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) && !r.byLaterRival(call, ripe) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which was ripe at %v: %v", ripe, call)
 		}
 	}
+}
+
+func (r *run) disksLostBetween(from, to time.Duration) bool {
+	return slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
+		return f.Kind == history.LostDisks && from < f.Start && f.Start < to
+	})
 }
 
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
