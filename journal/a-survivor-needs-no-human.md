@@ -34,7 +34,7 @@ A prototype first asked for an ordinary vote for 1.5 s, and only then put the wo
 | Option | Why not, or why |
 |---|---|
 | Such a restart is a freeze, and nothing waits | Right for the directory. But a shard that was taken over hours ago then serves its old records until its twin's first message arrives, which a story showed |
-| **The shard listens for its twin for a second, and then goes on by itself** | Chosen. It costs a second in a cut, and nothing otherwise. A shard that knows that it was taken over goes on waiting |
+| **The shard listens for its twin for a second, and then goes on by itself** | Chosen. It costs a second in a cut, and nothing otherwise. Where there is a witness it also waits for a lease. At first it did not, and a fault test showed a deposed region serving stranded writes while nobody could reach it |
 
 ## Unproved disks always wait
 

@@ -101,6 +101,19 @@ func TestARegionThatRestartsOnProvedDisksListensBeforeItServes(t *testing.T) {
 	}
 }
 
+func TestAStaleRegionThatRestartsOutOfEveryonesReachServesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "0", ""))
+	c.crash(east)
+	c.epochOfAWrite(west, "acme")
+	c.isolate(east)
+	c.start(east)
+	c.Run(20 * time.Second)
+	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "2", ""))
+	c.expect(pb.Code_CODE_FENCED, east, get("acme", "a", ""))
+}
+
 func TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", east)

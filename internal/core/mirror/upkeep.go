@@ -63,8 +63,9 @@ func (s *stream) tend(standing lease.Standing) {
 	compared := due && a.CatchingUp() && !standing.Elected
 	alone := twinSilent && standing.Vouched || twinGone && ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
 	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
-	// serve records that a takeover has outdated, and it goes on waiting if it knows of one.
-	resumes := a.Proved && twinSilent && standing.Deposed != a.Region
+	// serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
+	notDeposed := s.mirror.lease.Holds(standing.Term) || standing.Witness == "none" && standing.Deposed != a.Region
+	resumes := a.Proved && twinSilent && notDeposed
 	switch {
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		s.step(shard.UndoStep)
