@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -75,7 +76,7 @@ func TestWritesInFlightBehindAMoveGoToTheNewOwner(t *testing.T) {
 }
 
 func TestAGrantThatArrivesLateDoesNotLastLonger(t *testing.T) {
-	c := newCluster(t, manualFailover)
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Lease = lease.Longest })
 	usual := c.Delay
 	c.Delay = func(from, to machine.Peer) time.Duration {
 		if from.Site != to.Site && to.Site == machine.East {

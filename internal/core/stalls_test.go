@@ -59,6 +59,7 @@ var stalls = map[string]stall{
 	"all directory machines, in a cut":           {5 * time.Second, true, pauseInEast(3)},
 	"all directory machines, without a witness":  {5 * time.Second, false, loseWitnessToo(pauseInEast(3))},
 	"all machines but one":                       {5 * time.Second, false, pauseInEast(11)},
+	"all machines but one, without a witness":    {5 * time.Second, false, loseWitnessToo(pauseInEast(11))},
 	"the whole region":                           {3 * time.Second, false, pauseInEast(12)},
 	"the witness":                                {time.Minute, false, pauseWitness},
 	"the witness, in a cut":                      {time.Minute, true, pauseWitness},

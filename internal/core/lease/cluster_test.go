@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -28,6 +29,7 @@ var (
 	regions     = []pb.Region{pb.East, pb.West}
 	witnessPeer = machine.Peer{Site: machine.Witness, Address: "witness"}
 	withWitness = lease.Config{Witness: witnessPeer.Address}
+	longLeases  = lease.Config{Witness: witnessPeer.Address, Length: lease.Longest}
 	twoSites    = lease.Config{}
 )
 
@@ -134,7 +136,7 @@ func (c *cluster) start(nodes ...*node) {
 		n.host = host
 		n.directory.Start(host)
 		leases := c.config
-		leases.Length = n.length
+		leases.Length = cmp.Or(n.length, c.config.Length)
 		n.lease = lease.New(n.machine, n.directory, leases)
 	}
 }

@@ -48,7 +48,7 @@ func TestARegionIsTakenOverAfterItsOwnLength(t *testing.T) {
 func TestATakeoverWaitsOutTheOtherRegionsLength(t *testing.T) {
 	for name, lost := range map[string]machine.Site{"the witness": machine.West, "the survivor": machine.Witness} {
 		t.Run("granted by "+name, func(t *testing.T) {
-			scenario(t, withWitness, func(c *cluster) {
+			scenario(t, longLeases, func(c *cluster) {
 				c.setLength(lease.Shortest, c.region(pb.West)...)
 				c.sever(machine.East, lost)
 				c.wait(10 * time.Second)
@@ -62,7 +62,7 @@ func TestATakeoverWaitsOutTheOtherRegionsLength(t *testing.T) {
 
 // East's leader sleeps with a long lease, and the next asks for short ones. The cluster's own check is the assertion.
 func TestAShortLeaseDoesNotHideALongOne(t *testing.T) {
-	scenario(t, withWitness, func(c *cluster) {
+	scenario(t, longLeases, func(c *cluster) {
 		sleeper := c.leader(pb.East)
 		for _, n := range c.region(pb.East) {
 			if n != sleeper {
