@@ -68,6 +68,7 @@ func (k *Keys) ForPeers() *tls.Config {
 	return &tls.Config{
 		Certificates:                []tls.Certificate{k.pair},
 		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768}, // or a stranger could choose one that takes ten times as long
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // skips the host name; VerifyConnection checks the chain
 		VerifyConnection:            k.verify,

@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
+	"tidewell.dev/homeport/internal/node/api"
 )
 
 // base is what a node and the witness both stand on.
@@ -89,6 +90,6 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: listener, Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
+		Listener: api.GuardPeers(listener, process.HandshakeWait), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
 	})
 }

@@ -66,6 +66,7 @@ func TestAttacks(t *testing.T) {
 			a.flood(4, a.tokens["shop"], pause, batch(limits.BatchRequests, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}))
 		}},
 		{"pipelined probes", pipelinedProbes},
+		{"handshakes on the peers' port", peerHandshakes},
 		{"console ranges", consoleRanges},
 		{"bad content types", badContentTypes},
 		{"scrapes left unread", scrapesLeftUnread},

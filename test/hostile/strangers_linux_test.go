@@ -3,6 +3,7 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -26,6 +27,26 @@ func pipelinedProbes(a *assault) {
 func consoleRanges(a *assault) {
 	request := "GET /console/pages/ledger.js HTTP/1.1\r\nHost: h\r\nRange: bytes=0-0" + strings.Repeat(",0-0", 3500) + "\r\n\r\n"
 	a.from(200, func(target clusterfile.Node) { a.pump(target.HTTP, []byte(request)) })
+}
+
+// peerHandshakes replays the opening of a handshake, which costs the attacker nothing. Every other one offers only the dearest curve.
+func peerHandshakes(a *assault) {
+	for _, curve := range []tls.CurveID{tls.CurveP521, tls.X25519MLKEM768} {
+		near, far := net.Pipe()
+		go tls.Client(near, &tls.Config{ServerName: "h", CurvePreferences: []tls.CurveID{curve}}).HandshakeContext(a.ctx)
+		hello := make([]byte, 4096)
+		hello = hello[:must(far.Read(hello))]
+		a.from(500, func(target clusterfile.Node) {
+			for a.ctx.Err() == nil {
+				if conn, err := net.Dial("tcp", target.Peer); err == nil {
+					_ = conn.(*net.TCPConn).SetLinger(0)
+					_, _ = conn.Write(hello)
+					_, _ = conn.Read(make([]byte, 1))
+					_ = conn.Close()
+				}
+			}
+		})
+	}
 }
 
 func scrapesLeftUnread(a *assault) {

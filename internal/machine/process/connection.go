@@ -30,11 +30,15 @@ type connection struct {
 }
 
 func (t *transport) newConnection(conn net.Conn) *connection {
+	stranger, _ := conn.(Stranger)
+	if stranger != nil {
+		conn = stranger.Socket()
+	}
 	tcp := conn.(*net.TCPConn)
 	if err := tune(tcp); err != nil {
 		t.complain("dead connections will be slow to notice", "", err)
 	}
-	c := &connection{transport: t, socket: newSocket(tcp, t.metrics.writes)}
+	c := &connection{transport: t, socket: newSocket(tcp, stranger, t.metrics.writes)}
 	c.stream = c.socket
 	c.forget = context.AfterFunc(t.ctx, func() { _ = tcp.Close() })
 	t.metrics.opened.Inc()

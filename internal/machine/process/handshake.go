@@ -10,8 +10,8 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 )
 
-// handshakeWait bounds TLS and the two hellos together.
-const handshakeWait = 3 * time.Second
+// HandshakeWait bounds TLS and the two hellos together.
+const HandshakeWait = 3 * time.Second
 
 var errCrossed = errors.New("the peer is dialling too")
 
@@ -53,6 +53,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 
 // admit is the other half.
 func (t *transport) admit(c *connection) error {
+	defer c.socket.release()
 	h, err := t.hear(c)
 	if reason, ok := errors.AsType[refusal](err); ok {
 		_ = writeHello(c.stream, hello{Refusal: string(reason)})
@@ -60,6 +61,7 @@ func (t *transport) admit(c *connection) error {
 	if err != nil {
 		return err
 	}
+	c.socket.release() // before the peer is told that it is in
 	c.peer, c.lane = h.sender(), h.Lane
 
 	// A peer that knows this process by two addresses has two connections to it, and they must not
@@ -101,7 +103,7 @@ func (t *transport) hear(c *connection) (h hello, err error) {
 
 // secure starts the handshake's clock and, if there are keys, puts TLS on the connection.
 func (t *transport) secure(c *connection, side func(net.Conn, *tls.Config) *tls.Conn) error {
-	if err := c.socket.SetDeadline(time.Now().Add(handshakeWait)); err != nil || t.tls == nil {
+	if err := c.socket.SetDeadline(time.Now().Add(HandshakeWait)); err != nil || t.tls == nil {
 		return err
 	}
 	stream := side(c.socket, t.tls)

@@ -33,8 +33,9 @@ type Config struct {
 	Name    string
 	Peer    machine.Peer // as the others dial it
 
-	Listener net.Listener // closed with the process
-	Keys     *certs.Keys  // nil for no TLS
+	// Listener is closed with the process. Anybody may dial it, so it should accept each connection as a [Stranger].
+	Listener net.Listener
+	Keys     *certs.Keys // nil for no TLS
 	Proxy    Proxy
 
 	Log      *slog.Logger

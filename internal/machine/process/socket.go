@@ -17,24 +17,41 @@ const writeBytes = 256 << 10
 // system call and a packet, and a write could not be left half done.
 type socket struct {
 	net.Conn
-	stream *quiet.Stream
-	writes prometheus.Counter
-	yield  func() // called after each read while the other end is a stranger
+	stream   *quiet.Stream
+	writes   prometheus.Counter
+	stranger Stranger // is read instead of stream until the handshake ends
 
 	mutex     sync.Mutex // TLS also writes when it reads an alert or a new key
 	gathering bool       // false during the handshake
 	gathered  []byte
 }
 
-func newSocket(tcp *net.TCPConn, writes prometheus.Counter) *socket {
-	return &socket{Conn: tcp, stream: quiet.NewStream(tcp), writes: writes}
+// Stranger is a connection whose listener bounds the time and the memory that it takes, until it has said who it is.
+type Stranger interface {
+	net.Conn
+	// Socket returns the TCP connection beneath.
+	Socket() net.Conn
+	// Release lifts the bounds. Only the socket is used from then on.
+	Release()
+}
+
+func newSocket(tcp *net.TCPConn, stranger Stranger, writes prometheus.Counter) *socket {
+	return &socket{Conn: tcp, stream: quiet.NewStream(tcp), stranger: stranger, writes: writes}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.yield != nil {
-		defer s.yield()
+	if s.stranger != nil {
+		return s.stranger.Read(p)
 	}
 	return s.stream.Read(p)
+}
+
+// release is called by the goroutine that reads, when the handshake has succeeded or failed.
+func (s *socket) release() {
+	if s.stranger != nil {
+		s.stranger.Release()
+		s.stranger = nil
+	}
 }
 
 func (s *socket) gather() {

@@ -19,8 +19,6 @@ import (
 const (
 	// idlePeriod is how long a route may go unused before it is closed, give or take as much again.
 	idlePeriod = time.Minute
-	// mostHandshakes bounds the connections that have not yet said who they are.
-	mostHandshakes = 1024
 	// lingerWait is how long a process that closes waits for its last messages to be written.
 	lingerWait = time.Second
 	// complaintGap spaces out the log's lines about peers who were refused, since they keep trying.
@@ -99,7 +97,6 @@ func (t *transport) route(key routeKey) *route {
 }
 
 func (t *transport) accept() {
-	handshakes := make(chan struct{}, mostHandshakes)
 	for {
 		socket, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -110,14 +107,9 @@ func (t *transport) accept() {
 			time.Sleep(dialGap) // out of file descriptors, most likely
 			continue
 		}
-		handshakes <- struct{}{}
 		t.running.Go(func() {
 			c := t.newConnection(socket)
-			c.socket.yield = t.loop.YieldToLoop // anyone may dial this port, and a handshake is a millisecond of work
-			err := t.admit(c)
-			c.socket.yield = nil
-			<-handshakes
-			if err != nil {
+			if err := t.admit(c); err != nil {
 				c.close()
 				host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 				t.failed(host, err)

@@ -99,10 +99,7 @@ func (c *connection) Write(p []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
-	c.table.mu.Lock()
-	c.table.transfer(c, nil)
-	c.table.mu.Unlock()
-	c.pause()
+	c.Release()
 	return c.Conn.Close()
 }
 

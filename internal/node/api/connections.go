@@ -21,9 +21,10 @@ import (
 // connection keeps count of what it makes them hold, and when a pool is full, the owner that holds most of it loses
 // connections. To refuse new ones instead would let whoever came first lock the operator out.
 type connections struct {
-	gate  *gate.Gate
-	usage *quota.Usage
-	now   func() machine.Instant
+	gate          *gate.Gate
+	usage         *quota.Usage
+	now           func() machine.Instant
+	longestAccept time.Duration // see grace
 	// Strangers have a pool of their own, so they can displace only strangers.
 	known, strangers pool
 	evicted          atomic.Uint64
@@ -55,12 +56,15 @@ type owner struct {
 // connectionBytes is what a quiet connection holds in any of the protocols: its buffers, its goroutines and TLS.
 const connectionBytes = 44 << 10
 
+// The strangers' pool is one part in strangersPart of the other.
+const strangersPart = 4
+
 func newConnections(g *gate.Gate, usage *quota.Usage, now func() machine.Instant, limit int) *connections {
 	limit = min(limit, limits.ClientConnections*connectionBytes) // Each takes a file descriptor too.
 	return &connections{
-		gate: g, usage: usage, now: now,
+		gate: g, usage: usage, now: now, longestAccept: longestAccept,
 		known:     pool{kind: gate.Serving, limit: int64(limit), owners: map[string]*owner{}},
-		strangers: pool{kind: gate.Stranger, limit: int64(limit) / 4, owners: map[string]*owner{}},
+		strangers: pool{kind: gate.Stranger, limit: int64(limit) / strangersPart, owners: map[string]*owner{}},
 	}
 }
 
@@ -78,7 +82,7 @@ const (
 )
 
 func (t *connections) grace() time.Duration {
-	return longestAccept * time.Duration(t.strangers.limit*7/8/connectionBytes) / kernelQueue
+	return t.longestAccept * time.Duration(t.strangers.limit*7/8/connectionBytes) / kernelQueue
 }
 
 type listener struct {

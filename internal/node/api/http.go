@@ -11,12 +11,9 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 
-	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/rest"
 	"tidewell.dev/homeport/internal/node/console"
-	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -34,9 +31,7 @@ func (s *Server) newHTTP() *http.Server {
 
 // ServeStrangers runs a server of public pages, such as the witness's, behind a gate of its own. security may be nil.
 func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Config) error {
-	const memoryBytes = 64 << 20
-	usage := &quota.Usage{}
-	return gated(server).Serve(httpListener{newConnections(gate.New(usage, 1, 1), usage, clock.Now, memoryBytes).listen(listener), security})
+	return gated(server).Serve(httpListener{onlyStrangers(16 << 20).listen(listener), security})
 }
 
 // metricsHandler makes the whole page before it sends any. A scraper that does not read then holds only the page, and its
