@@ -111,6 +111,7 @@ func TestAllowed(t *testing.T) {
 			s.fault(OldDisks, "east")
 			s.vanishes()
 		},
+		"a lost write whose first attempt old disks revive": func(s *story) { s.revivesFirstAttempt("etag-first") },
 		"a region fenced by order during a cut": func(s *story) {
 			s.inCut(s.call(pb.West, &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: pb.East}}}, nil))
 			isFencedInCut(s)
@@ -362,6 +363,15 @@ var violations = []struct {
 		s.fault(OldDisks, "east")
 		s.vanishes()
 	}},
+	{ruleLoss, "a revived attempt hides a loss that is not listed", func(s *story) {
+		s.revivesFirstAttempt("etag-first")
+		s.inBoth(func(e *ending) { e.losses = nil })
+	}},
+	{rulePrefix, "a revived attempt passes for the write that was acknowledged", func(s *story) {
+		s.revivesFirstAttempt("etag-first")
+		s.inBoth(func(e *ending) { delete(e.tokens, "token-2.5") })
+	}},
+	{ruleUnique, "a write that old disks kept is called lost", func(s *story) { s.revivesFirstAttempt("etag-2.5") }},
 	{ruleLoss, "a loss window ends before it begins", func(s *story) { s.listsLoss(&pb.LossWindow{FromUnixMs: 2, ToUnixMs: 1}) }},
 }
 

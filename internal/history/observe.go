@@ -160,6 +160,12 @@ func (o *observer) log(origin pb.Region, shard uint32) {
 
 // tokens presents the token of every acknowledged write that the logs do not show as surviving, or
 // that shares its slot with another, and of each tenant's last.
+//
+// It also presents every token from before a rollback, since a log entry of the same slot and content may then be another write:
+//
+//  1. A leader that is cut off appends a write, which it cannot commit.
+//  2. The router retries with the next leader, which gives it the same seq and acknowledges it.
+//  3. The region returns on disks from between the two, and commits the first. The second is lost, and its token must say so.
 func (o *observer) tokens(h *History) {
 	answers := []pb.Code{pb.Code_CODE_NOT_FOUND, pb.Code_CODE_TENANT_NOT_FOUND, pb.Code_CODE_STRANDED, pb.Code_CODE_LOST}
 	if slices.ContainsFunc(h.Faults, func(f *Fault) bool { return f.Kind == LostDisks }) {
@@ -171,7 +177,10 @@ func (o *observer) tokens(h *History) {
 		if ack := call.Response.GetCommit(); ack != nil {
 			last[call.Tenant()] = call
 			at := slot{call.Tenant(), ack.Epoch, ack.Seq}
-			if o.logged[at] != contentOf(call.Request.GetCommit().Ops) {
+			rolledBack := slices.ContainsFunc(h.Faults, func(f *Fault) bool {
+				return f.Kind == OldDisks && f.Target == writerOf(ack.Epoch).Name() && f.Start >= call.Start
+			})
+			if rolledBack || o.logged[at] != contentOf(call.Request.GetCommit().Ops) {
 				probes[ack.Token] = call
 			}
 			if rival := first[at]; rival == nil {

@@ -104,6 +104,11 @@ func (r *reader) checkRefused(call *Call) {
 // checkServed looks for a point in the order that the read shows. It adds one demand at a time, so
 // that the first to fail names the rule.
 func (r *reader) checkServed(call *Call) {
+	for _, record := range recordsRead(call) {
+		if w := r.etags[record.Etag]; call.Final && w != nil && w.fate == lost {
+			r.violate(ruleUnique, "a final record has the ETag of a write that is called lost", call, w)
+		}
+	}
 	var floors []floor
 	seq, ok := r.fit(call, r.linesSeenBy(call), floors)
 	if !ok {

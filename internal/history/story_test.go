@@ -186,6 +186,18 @@ func (s *story) writesBelowLostEpoch() {
 	s.survives(put("d", "6"))
 }
 
+// revivesFirstAttempt has West acknowledge c=5, and return on old disks that hold an uncommitted attempt at it, with that ETag.
+func (s *story) revivesFirstAttempt(etag string) {
+	s.commit(pb.West, "k5", put("c", "5"), acknowledged(2, 5))
+	s.fault(LostDisks, "west")
+	s.fault(OldDisks, "west")
+	s.survives(put("c", "5"))
+	s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 6))
+	s.survives(put("d", "6"))
+	s.listsLoss(&pb.LossWindow{Log: "west.0"})
+	s.inBoth(func(e *ending) { e.records["c"].Etag, e.tokens["token-2.5"] = etag, refused(pb.Code_CODE_LOST) })
+}
+
 func (s *story) forgetsBefore() {
 	s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown, e.ledger[0].Ops[0].Before = true, nil })
 }
