@@ -171,3 +171,50 @@ func TestARegionThatIsBackFromAFreezePassesItsReadsOnUntilItsLagIsNormal(t *test
 		c.readsFrom(west, n, get("acme", "a", ""), "2")
 	}
 }
+
+// Each follower is current, but without the leader neither could be elected.
+func TestFollowersThatCannotReachEachOtherAreNotReady(t *testing.T) {
+	for name, bothWays := range map[string]bool{"one way": false, "both ways": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			leader, follower, other := c.withAFollower()
+			c.Blocked = func(from, to machine.Peer) bool {
+				return from == follower.peer && to == other.peer || bothWays && from == other.peer && to == follower.peer
+			}
+			c.Run(5 * time.Second)
+			equal(c, "one follower's readiness", follower.core.Ready(), false)
+			equal(c, "the other's", other.core.Ready(), false)
+			equal(c, "the leader's", leader.core.Ready(), true)
+			equal(c, "the alarm", c.alarmed("cannot reach each other"), true)
+			c.readsFrom(pb.Region_REGION_UNSPECIFIED, follower, get("acme", "a", ""), "1")
+
+			// A rolling restart must not get past either of them.
+			follower.kill()
+			c.startNode(east, follower, follower.disk)
+			for range 200 {
+				equal(c, "readiness after a restart", follower.core.Ready(), false)
+				c.Run(50 * time.Millisecond)
+			}
+
+			c.heal()
+			c.eventually("all are ready", func() bool { return follower.core.Ready() && other.core.Ready() })
+			c.eventually("the alarm ends", func() bool { return !c.alarmed("cannot reach each other") })
+		})
+	}
+}
+
+func TestANodeThatDiesAndReturnsLeavesTheOthersReady(t *testing.T) {
+	c := newCluster(t)
+	leader, follower, other := c.withAFollower()
+	watch := func() {
+		for range 200 {
+			equal(c, "readiness", leader.core.Ready() && follower.core.Ready(), true)
+			equal(c, "the alarm", c.alarmed("cannot reach each other"), false)
+			c.Run(50 * time.Millisecond)
+		}
+	}
+	other.kill()
+	watch()
+	c.startNode(east, other, other.disk)
+	watch()
+}

@@ -32,6 +32,8 @@ type currency struct {
 	currentUntil atomic.Int64
 	// unapplied has the recent commits that the replica has yet to reach, oldest first.
 	unapplied []commitProof
+	// linkedUntil is staleAfter past the last time that the replica was current and had no broken link.
+	linkedUntil machine.Instant
 }
 
 // commitProof says that nothing after an index had been committed by an instant.
@@ -60,7 +62,7 @@ func (g *Group) Isolated() bool {
 }
 
 // Ready reports whether this node can take another's place in every quorum: each group that is placed
-// here has a current replica that votes, and the disk syncs. Safe from any goroutine.
+// here has a current replica that votes and reaches the others that do, and the disk syncs. Safe from any goroutine.
 func (h *Host) Ready() bool { return int64(h.m.Now()) < h.readyUntil.Load() }
 
 func (h *Host) reviewReadiness() {
@@ -70,7 +72,7 @@ func (h *Host) reviewReadiness() {
 	}
 	for _, g := range h.sorted {
 		if g.needed() {
-			until = min(until, g.dependableUntil())
+			until = min(until, g.dependableUntil(), int64(g.linkedUntil))
 		}
 	}
 	h.readyUntil.Store(until)
@@ -89,15 +91,48 @@ func (g *Group) dependableUntil() int64 {
 	return g.currentUntil.Load()
 }
 
-// Behind reports whether the replica keeps its node from being ready.
+// Behind reports whether the group counts on a replica that is not current, or does not vote yet.
 func (g *Group) Behind() bool { return g.needed() && !g.dependable() }
+
+// brokenLinks returns the voters that this replica cannot reach, although a third finds them current.
+//
+// Two followers that are cut from each other are both current, since both hear the leader. But if the leader were
+// stopped, neither could be elected. A voter that is merely dead is no broken link, or it would make its peers unready too.
+func (g *Group) brokenLinks() (nodes []string) {
+	voters := g.roster().GetVoters()
+	for _, node := range voters {
+		findsCurrent := func(third string) bool {
+			return third != node && third != g.host.name && g.reportsCurrent(third, node)
+		}
+		if !g.host.Up(node) && slices.ContainsFunc(voters, findsCurrent) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// reportsCurrent reports whether one voter has lately said that another is current.
+func (g *Group) reportsCurrent(voter, other string) bool {
+	s, after := g.standingOf(voter)
+	return s != nil && !slices.Contains(s.Missing, other) && g.host.m.Now().Sub(after) < staleAfter
+}
+
+// BrokenLinks names the nodes that this one is not ready for want of a link to.
+func (h *Host) BrokenLinks() (nodes []string) {
+	for _, g := range h.sorted {
+		if g.needed() && g.dependable() && h.m.Now() >= g.linkedUntil {
+			nodes = union(nodes, g.brokenLinks())
+		}
+	}
+	return nodes
+}
 
 // standing returns nil for a replica that may have forgotten its term.
 func (g *Group) standing() *replicapb.Standing {
 	if !g.compared || g.erasing {
 		return nil
 	}
-	s := &replicapb.Standing{Group: uint32(g.id), Era: g.era(), Term: g.term(), Current: g.dependable()}
+	s := &replicapb.Standing{Group: uint32(g.id), Era: g.era(), Term: g.term(), Mark: g.newestMark(), Current: g.dependable()}
 	if g.lead != nil && g.status.Leading && g.status.RaftTerm == g.term() {
 		s.Commit = g.log.head.Commit
 	}
@@ -108,11 +143,22 @@ func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 	for _, g := range h.sorted {
 		if _, member := changeFor(g.roster(), p.name); member {
 			if s := g.standing(); s != nil {
+				s.Missing = g.missingVoters(p.name)
 				list = append(list, s)
 			}
 		}
 	}
 	return list
+}
+
+// missingVoters returns the voters that are not known to be current, apart from this replica and the one that is to be told.
+func (g *Group) missingVoters(told string) (nodes []string) {
+	for _, node := range g.roster().GetVoters() {
+		if node != g.host.name && node != told && !g.knownCurrent(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (p *peer) hearStandings(pulse *replicapb.Pulse) {
@@ -130,13 +176,14 @@ func (p *peer) hearStandings(pulse *replicapb.Pulse) {
 	p.host.reviewReadiness()
 }
 
-// standingOf returns where a member stood after some instant, or nil if that is not known.
+// standingOf returns where a member stood after some instant, or nil if that is not known. A member whose log has a
+// Restart that this one lacks may have gone on without it, and then its term says nothing of this replica's history.
 func (g *Group) standingOf(node string) (_ *replicapb.Standing, after machine.Instant) {
 	if node == g.host.name {
 		return g.standing(), g.host.m.Now()
 	}
 	if p := g.host.peers[raftID(node)]; p != nil {
-		if s := p.standings.groups[g.id]; s != nil && s.Era == g.era() {
+		if s := p.standings.groups[g.id]; s != nil && s.Era == g.era() && g.holdsMark(s.Mark) {
 			return s, p.standings.after
 		}
 	}
@@ -191,6 +238,9 @@ func (g *Group) proveCurrent() {
 		}
 		return proof.index <= g.applied.Index
 	})
+	if g.Current(now) && len(g.brokenLinks()) == 0 {
+		g.linkedUntil = now.Add(staleAfter)
+	}
 }
 
 // Stalled reports whether the replica leads, has entries to commit, and has committed none for staleAfter.

@@ -46,6 +46,14 @@ func (g *Group) lineage() (committed, pending []uint32) {
 	return committed, pending
 }
 
+// newestMark returns the last mark in the log, whether or not it is committed.
+func (g *Group) newestMark() uint32 {
+	if n := len(g.log.restarts); n > 0 {
+		return g.log.restarts[n-1].mark
+	}
+	return lastMark(g.applied.Lineage)
+}
+
 func lastMark(lineage []uint32) uint32 {
 	if len(lineage) == 0 {
 		return 0

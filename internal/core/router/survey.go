@@ -81,6 +81,11 @@ func (r *Router) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
 			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, r.region.Name()))
 	}
+	for _, node := range r.host.BrokenLinks() {
+		self := r.m.Self().Name // both ends use the same words, so that the link is listed once
+		a.Alarms = append(a.Alarms, fmt.Sprintf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
+			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
+	}
 	if r.host.Pressure().DiskFull {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
 	}

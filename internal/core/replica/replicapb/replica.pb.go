@@ -246,7 +246,9 @@ type Head struct {
 	// The store's keys are from a history that the group has left behind. See erase.go.
 	Abandoned bool `protobuf:"varint,41,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The replica has caught up at some time since it was last empty.
-	CaughtUp      bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
+	Forked        bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *Head) GetAbandoned() bool {
 func (x *Head) GetCaughtUp() bool {
 	if x != nil {
 		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *Head) GetForked() bool {
+	if x != nil {
+		return x.Forked
 	}
 	return false
 }
@@ -746,8 +755,12 @@ type Standing struct {
 	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Zero unless the replica leads, and has committed an entry of its own term.
-	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	Current       bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Commit  uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Current bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	// The other voters that the replica does not know to be current.
+	Missing []string `protobuf:"bytes,6,rep,name=missing,proto3" json:"missing,omitempty"`
+	// Of the last Restart in its log that may have lost entries.
+	Mark          uint32 `protobuf:"fixed32,7,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +828,20 @@ func (x *Standing) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *Standing) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Standing) GetMark() uint32 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type Handicap struct {
@@ -1750,7 +1777,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
 	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
 	"\x06heeded\x18\n" +
-	" \x03(\x04R\x06heeded\"\x97\x02\n" +
+	" \x03(\x04R\x06heeded\"\xaf\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1761,7 +1788,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x03era\x18\x06 \x01(\v2\x15.homeport.replica.EraR\x03era\x12/\n" +
 	"\x05state\x18( \x01(\v2\x19.homeport.replica.AppliedR\x05state\x12\x1c\n" +
 	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
-	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\"T\n" +
+	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\x12\x16\n" +
+	"\x06forked\x182 \x01(\bR\x06forked\"T\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
@@ -1800,13 +1828,15 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aresting\x18\a \x01(\bR\aresting\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
-	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\"x\n" +
+	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\"\xa6\x01\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"8\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
+	"\amissing\x18\x06 \x03(\tR\amissing\x12\x12\n" +
+	"\x04mark\x18\a \x01(\aR\x04mark\"8\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06points\x18\x02 \x01(\rR\x06points\"\n" +
