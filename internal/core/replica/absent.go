@@ -33,7 +33,17 @@ const latecomersWait = second
 // If the word is false, the absent voter has been through terms that the others have forgotten. Say b is on an old disk,
 // and goes on with c in term 6, while a was only paused and still leads term 13. On its return Raft would prefer a and
 // its log, and so undo all that b and c had acknowledged meanwhile, and with it the Restart that reports the first loss.
-const unheardTerms = 1 << 20
+//
+// The amount is drawn from the nonces of those that go on, since a may have gone on without c in the same way.
+// A fixed amount would then put both histories in one term, where Raft takes them for one.
+func (g *Group) unheardTerms(others []string) uint64 {
+	const least = 1 << 20
+	drawn := g.nonce
+	for _, node := range others {
+		drawn ^= g.answer(node).Nonce
+	}
+	return least + drawn%least
+}
 
 func proved(r *replicapb.Report) bool { return r.GetSound() || r.GetIntact() }
 

@@ -211,8 +211,8 @@ func TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld(t *testing.T
 	c.settle()
 }
 
-// a and b went on without c, and then b, on an old disk, went on with c. One of the two histories has to go.
-func TestErasingARivalHistoryReportsALoss(t *testing.T) {
+// withRivals has a and b go on without c, and then b, on an old disk, go on with c. One of the two histories has to go.
+func withRivals(t *testing.T) (c *cluster, a *node) {
 	c, a, b, third := armed(t, 2*time.Second)
 	old := b.copyOfDisk()
 	c.kill(c.nodes...)
@@ -222,6 +222,11 @@ func TestErasingARivalHistoryReportsALoss(t *testing.T) {
 	b.disk, c.mayForget = old, true
 	c.start(b, third)
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	return c, a
+}
+
+func TestErasingARivalHistoryReportsALoss(t *testing.T) {
+	c, a := withRivals(t)
 	c.start(a)
 	c.settle()
 	c.wantLossy(2)
@@ -264,4 +269,107 @@ func TestComingLateDoesNotMakeUpForHavingLostEntries(t *testing.T) {
 	c.wantWaiting(a)
 	c.start(b)
 	c.settle()
+}
+
+// The power fails at each moment from the rival's return until the report is committed.
+func TestARivalHistoryIsReportedThoughItsNodeCrashes(t *testing.T) {
+	for lives, reported := time.Millisecond, false; !reported; lives += 1 + lives/8 {
+		c, a := withRivals(t)
+		c.start(a)
+		c.Run(lives)
+		reported = a.host.Ready()
+		c.kill(a)
+		c.start(a)
+		c.settle()
+		if lineage := c.leader(0).group.applied.Lineage; len(lineage) < 3 || reported && len(lineage) > 3 {
+			t.Fatalf("after a crash at %v, the group has reported %d losses, want 2", lives, len(lineage)-1)
+		}
+	}
+}
+
+// The rival stays up, so it does not compare logs, and may first hear of the other history in any message.
+func TestARivalHistoryThatStayedUpIsReported(t *testing.T) {
+	for offset := range 20 {
+		c, a, b, third := armed(t, 2*time.Second)
+		old := b.copyOfDisk()
+		c.kill(c.nodes...)
+		c.start(a, b)
+		c.write(3)
+		c.isolate(a)
+		c.kill(b)
+		b.disk, c.mayForget = old, true
+		c.start(b, third)
+		c.await("b and c to go on", 10*time.Second, func() bool { return b.lists[0].status.Leading })
+		c.Run(time.Duration(offset) * 17 * time.Millisecond)
+		c.heal()
+		c.settle()
+		c.wantLossy(2)
+	}
+}
+
+// a wakes as the leader of a term above b's and c's. That they have not passed its term does not show that it has no successor.
+func TestARivalThatWakesIsNotCurrent(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	old := b.copyOfDisk()
+	c.kill(third)
+	for range 3 {
+		c.kill(a, b)
+		c.start(a, b)
+		c.write(3)
+	}
+	c.await("a to lead", 30*time.Second, func() bool { return a.lists[0].status.Leading })
+	c.isolate(a)
+	a.m.Pause()
+	c.kill(b)
+	b.disk, c.mayForget = old, true
+	c.start(b, third)
+	c.Run(10 * time.Second)
+	rival := a.lists[0].group
+	c.heal()
+	a.m.Resume()
+	c.await("a to be erased", 10*time.Second, func() bool {
+		if rival.Current(a.m.Now()) {
+			t.Fatalf("a would serve reads from a history that the group has left\n%s", c)
+		}
+		return rival.erasing
+	})
+}
+
+// The second history is begun by a vouch, so the rival is of an earlier era.
+func TestARivalHistoryThatAVouchLeftOutIsReported(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.kill(c.nodes...)
+	c.start(a, b)
+	c.write(3)
+	c.kill(a)
+	c.wipe(b)
+	c.mayForget = true
+	c.start(b, third)
+	b.host.VouchDisks()
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.start(a)
+	c.settle()
+	c.wantLossy(2)
+}
+
+// b and c restart on proved disks as the rival returns, and commit a Restart that reports no loss before they hear of its doubt.
+func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
+	c, a := withRivals(t)
+	_ = c.leader(0).propose()
+	c.Run(time.Second)
+	c.killProcess(c.nodes[1:]...)
+	c.start(c.nodes...)
+	c.await("a's doubt", time.Second, func() bool {
+		l := a.lists[0]
+		return l != nil && l.group.log.head.Forked && l.group.doubt.lossy
+	})
+	c.isolate(a)
+	c.await("b and c to settle that term", 10*time.Second, func() bool {
+		l := c.leader(0)
+		return l != nil && l.group.applied.RestartTerm >= a.lists[0].group.doubt.term
+	})
+	c.wantLossy(1)
+	c.heal()
+	c.settle()
+	c.wantLossy(2)
 }

@@ -22,9 +22,8 @@ type comparison struct {
 	floor    position // the best log that any voter reported
 	doubt    doubt    // its own
 	sound    bool
-	// forked says that it is erased, or replaces one that was, for having a Restart that the group lacks. Its history may
-	// have acknowledged writes since the group's last Restart, so their loss needs another.
-	forked bool
+	// doubtedMark is the group's last mark when the replica raised its doubt. See rival.go.
+	doubtedMark uint32
 
 	leftOutOf *replicapb.Era // a later era that began without it
 
@@ -74,8 +73,7 @@ func (g *Group) compare() {
 	}
 	present, enough := g.quorumOf(p.voters)
 	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
-		committed, _ := g.lineage()
-		g.forked = !holdsMark(p.main, lastMark(committed))
+		g.noteFork(p.main)
 		g.eraseOutdated("the group has restarted since this disk was part of it")
 		return
 	}
@@ -104,6 +102,7 @@ func (g *Group) eraseIfLeftOut() {
 		return
 	}
 	if p := g.picture(); p.running && !g.holdsMark(p.mark) && !slices.Contains(p.voters, g.host.name) {
+		g.noteFork(p.main)
 		g.erase("the group has restarted without it")
 	}
 }
@@ -124,7 +123,7 @@ func (g *Group) conclude(p picture, others []string) {
 		}
 	}
 	g.floor, g.unheard = floor, without(without(p.voters, g.host.name), others...)
-	lossy := g.mayHaveLost(p.voters) || g.forked && g.applied.Index == 0
+	lossy := g.mayHaveLost(p.voters) || g.log.head.Forked
 	doubtful := g.doubt.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	if g.compared && !doubtful {
 		return
@@ -132,9 +131,9 @@ func (g *Group) conclude(p picture, others []string) {
 	if doubtful {
 		term++ // ends any leadership that could go on without a Restart
 		if lossy && len(g.unheard) > 0 {
-			term += unheardTerms
+			term += g.unheardTerms(others)
 		}
-		g.doubt = doubt{term: term, whole: sound == 0, lossy: lossy}
+		g.doubt, g.doubtedMark = doubt{term: term, whole: sound == 0, lossy: lossy}, p.mark
 		g.owe(g.doubt)
 	}
 	g.logger().Debug("compared logs", "term", term, "floor", floor.index, "last", g.log.last().index, "doubt", doubtful)
@@ -182,6 +181,7 @@ func (g *Group) owe(d doubt) {
 }
 
 func (g *Group) checkSound() {
+	g.reportFork()
 	if g.doubt.term <= g.applied.RestartTerm {
 		g.doubt = doubt{}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
@@ -73,8 +74,9 @@ func (g *Group) followEra(era *replicapb.Era) {
 // and it joins the era as it is.
 func (g *Group) judgeLeftOut() {
 	lacks := func(lineage []uint32) bool { return !g.holdsMark(lastMark(lineage)) }
-	for _, r := range g.reports {
-		if r.Era.GetNumber() > g.era() && lacks(r.Lineage) {
+	for _, node := range slices.Sorted(maps.Keys(g.reports)) {
+		if r := g.reports[node]; r.Era.GetNumber() > g.era() && lacks(r.Lineage) {
+			g.noteFork(r)
 			g.erase("the group went on without it")
 			return
 		}

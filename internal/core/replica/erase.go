@@ -20,7 +20,7 @@ func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false, false) }
 // one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
 // If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
 func (g *Group) eraseOutdated(why string) {
-	g.giveUp(why, !g.unplaced(), g.log.head.CaughtUp && !g.stateless && !g.forked && !g.unplaced())
+	g.giveUp(why, !g.unplaced(), g.log.head.CaughtUp && !g.stateless && !g.log.head.Forked && !g.unplaced())
 }
 
 func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
@@ -35,7 +35,8 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	g.stopRaft()
 	g.publish()
 
-	g.log.erase()
+	forked := g.log.head.Forked && !g.unplaced()
+	g.log.erase(forked)
 	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {
 		next.log.head.Abandoned, finish = true, g.keys.Save
@@ -43,8 +44,10 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	if next.log.head.CaughtUp = caughtUp; caughtUp {
 		next.log.adoptTerm(g.term())
 	}
-	if keepKeys || caughtUp {
-		next.log.saveHead()
+	next.log.head.Forked = forked
+	inherits := keepKeys || caughtUp || forked
+	if inherits {
+		next.log.saveHeadWith(next.applied)
 	}
 	h.syncer.request()
 	h.turnSoon()
@@ -55,13 +58,10 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 			if !isDamage(err) {
 				h.must(err, "erasing a copy")
 			}
-			if h.remove(g); keepKeys || caughtUp {
+			if h.remove(g); inherits {
 				h.openGroup(next)
 			}
 			h.Place(g.id, g.placement)
-			if successor := h.groups[g.id]; successor != nil {
-				successor.forked = g.forked
-			}
 		})
 	})
 }

@@ -146,6 +146,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 		g.host.noteHandOver(from)
 	case raftpb.MsgApp:
 		if g.contradictsCommitted(m) {
+			g.noteFork(g.answer(from.name))
 			g.erase("its leader has another history")
 			return false
 		}

@@ -128,7 +128,7 @@ func (g *Group) hearFollower(from *peer, e envelope) bool {
 			return true
 		}
 		if !g.holdsMark(e.mark) {
-			g.sendReport(from, false) // on which it erases itself
+			g.ask(from) // it erases itself on a report that echoes its nonce, which its answer will give
 			return false
 		}
 		if m.GetReject() && m.GetRejectHint() < g.progress(from.name).Match {

@@ -167,11 +167,13 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 	l.head.State = nil
 }
 
-// erase removes the log from the disk.
-func (l *raftLog) erase() {
+// erase removes the log from the disk. If the head is kept, no crash can lose it before its successor's is written.
+func (l *raftLog) erase(keepHead bool) {
 	l.head.CaughtUp = false
 	l.restartAt(position{})
-	l.store.writeMark(recordErase, l.id)
+	if !keepHead {
+		l.store.writeMark(recordErase, l.id)
+	}
 }
 
 // Entries implements raft.Storage, as do the methods below.

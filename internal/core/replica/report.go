@@ -111,7 +111,7 @@ func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 	switch {
 	case member:
 		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) && (!g.mayBeRival(from.name) || g.outvoted(r.Term)) {
-			g.forked = true
+			g.noteFork(r)
 			g.erase("its leader has another history")
 		}
 	case !r.RosterAnnounced:
