@@ -59,6 +59,9 @@ func (g *Group) compare() {
 		g.judgeLeftOut()
 		return
 	}
+	if g.lastReplica() {
+		g.revive()
+	}
 	if g.compared && !g.log.last().before(g.floor) {
 		g.eraseIfLeftOut()
 		return
@@ -166,7 +169,7 @@ func (g *Group) found() bool {
 	g.stopRaft() // it may have compared logs with a founder that was then wiped
 	g.compared = false
 	g.log.adoptTerm(1)
-	g.log.append([]*raftpb.Entry{foundingEntry(g.placement)})
+	g.log.append([]*raftpb.Entry{rosterEntry(position{1, foundingIndex}, g.placement)})
 	g.log.head.Commit = foundingIndex
 	g.log.saveHead()
 	return true

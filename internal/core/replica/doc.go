@@ -41,9 +41,10 @@
 //
 // If some other voter was not sound either, two may have forgotten the same entry. The copy is
 // then in doubt: it forces a new term, whose leader commits a Restart before anything else. A
-// disk that turns up later with the forgotten entries is erased (lineage.go), as is one that the
+// disk that turns up later with the forgotten entries is erased (lineage.go, rival.go), as is one that the
 // group went on without, on an operator's word (era.go). The Restart says whether entries can really
-// have been lost, which is ruled out if the disks were proved current (watermark.go).
+// have been lost, which is ruled out if the disks were proved current (watermark.go). If only a replica
+// with no vote is left, the group goes on from that (revive.go).
 //
 // # Invariants
 //

@@ -33,12 +33,12 @@ func rosterChange(r *replicapb.Roster) *raftpb.ConfChange {
 // foundingIndex is that of the first roster, which is committed as soon as it is written.
 const foundingIndex = 1
 
-func foundingEntry(voters []string) *raftpb.Entry {
+func rosterEntry(at position, voters []string) *raftpb.Entry {
 	data, err := proto.Marshal(rosterChange(&replicapb.Roster{Voters: voters}))
 	if err != nil {
 		panic(err)
 	}
-	return &raftpb.Entry{Index: new(uint64(foundingIndex)), Term: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: data}
+	return &raftpb.Entry{Index: &at.index, Term: &at.term, Type: raftpb.EntryConfChange.Enum(), Data: data}
 }
 
 func rosterIn(e *raftpb.Entry) *replicapb.Roster {

@@ -16,7 +16,7 @@ import (
 func FuzzEnvelope(f *testing.F) {
 	f.Add(appendEnvelope(nil, envelope{group: 7, report: &replicapb.Report{Nonce: 1, Placement: []string{"a"}}}))
 	f.Add(appendEnvelope(nil, envelope{group: 7, era: 1, doubt: doubt{3, true, true}, message: &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: new(uint64(3)), Entries: []*raftpb.Entry{foundingEntry([]string{"a"}), {Data: []byte{1, 1, 'x'}}},
+		Type: raftpb.MsgApp.Enum(), Term: new(uint64(3)), Entries: []*raftpb.Entry{rosterEntry(position{1, foundingIndex}, []string{"a"}), {Data: []byte{1, 1, 'x'}}},
 	}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := decoder{rest: data}

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// During a move, one replica holds the group and has no vote: the learner before it joins, and the old voter after it leaves.
+// If every voter loses its disk just then, nobody can be elected, and the group cannot be founded afresh either, since that
+// replica says that it exists. It has the only copy, so it is not erased to make way. It makes itself a voter instead.
+
+// lastReplica reports whether this replica has a log and no vote, while the voters and the placement have nothing.
+func (g *Group) lastReplica() bool {
+	roster, _ := g.committedRoster()
+	if roster == nil || g.placement == nil || g.log.hasGap() || slices.Contains(roster.Voters, g.host.name) {
+		return false
+	}
+	holds := func(node string) bool { return g.answer(node).GetLastIndex() != 0 }
+	for _, nodes := range [][]string{g.picture().voters, g.placement} {
+		if present, enough := g.quorumOf(nodes); !enough || slices.ContainsFunc(present, holds) {
+			return false
+		}
+	}
+	return true
+}
+
+// revive appends a roster of the placement and this replica, which like the founding one is committed as it is written.
+// The voters then compare logs as after any loss of disks, and report one.
+func (g *Group) revive() {
+	g.logger().Warn("every voter has lost its replica; reviving the group from this one")
+	g.suspect()
+	at := position{g.term() + 1, g.log.last().index + 1}
+	g.log.adoptTerm(at.term)
+	g.log.append([]*raftpb.Entry{rosterEntry(at, union(g.placement, []string{g.host.name}))})
+	g.log.head.Commit = at.index
+	g.log.saveHead()
+	g.publish()
+}

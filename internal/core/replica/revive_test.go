@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A group moves from c to d. At some step all of its voters lose their disks, and only a replica that does not vote is left.
+func TestAReplicaThatDoesNotVoteRevivesAGroupWhoseVotersAreEmpty(t *testing.T) {
+	for name, last := range map[string]string{"it has just left": "c", "it has yet to join": "d"} {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, 4, 1)
+			want, survivor := slices.Clone(c.history[0]), c.node(last)
+			c.place(0, "a", "b", "d")
+			c.await("the step", 10*time.Second, func() bool {
+				l := survivor.lists[0]
+				if l == nil || l.length < len(want) {
+					return false
+				}
+				roster, _ := l.group.committedRoster()
+				return !slices.Contains(roster.Voters, last)
+			})
+			others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == survivor })
+			c.wipe(others...)
+			c.mayForget = true
+			c.start(others[:2]...)
+			c.Run(time.Second) // or the three might found the group afresh before they hear of the fourth
+			c.start(others[2])
+			c.settle()
+			c.write(1)
+			if got := c.history[0]; len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+				t.Fatalf("the group has lost some of the %d values that %s had\n%s", len(want), last, c)
+			}
+			c.wantLossy(1)
+		})
+	}
+}
+
+// TestRandomLossesInAMove empties every voter of a group at some step of its move.
+func TestRandomLossesInAMove(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 4, 1)
+			c.start(c.nodes...)
+			c.write(5)
+			c.settle()
+			c.place(0, "a", "b", "d")
+			c.Run(c.Between(0, 400*time.Millisecond))
+			survivor := c.nodes[2+seed%2]
+			if c.mayForget = true; seed%3 == 0 {
+				c.kill(survivor)
+			}
+			c.wipe(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == survivor })...)
+			for _, i := range c.Rand.Perm(len(c.nodes)) {
+				if n := c.nodes[i]; n.host == nil {
+					c.start(n)
+					c.Run(c.Between(0, time.Second) >> c.Rand.IntN(10))
+				}
+			}
+			c.settle()
+			c.write(1)
+			c.settle()
+			c.wantNoSilentLoss()
+		})
+	}
+}
