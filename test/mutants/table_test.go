@@ -656,7 +656,7 @@ var mutants = []mutant{
 	},
 	{
 		"go on without a voter in terms that it may have used",
-		[]edit{{"replica/compare.go", "term += unheardTerms", "term += 0"}},
+		[]edit{{"replica/compare.go", "term += g.unheardTerms(others)", "term += 0"}},
 		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
@@ -681,8 +681,53 @@ var mutants = []mutant{
 	},
 	{
 		"erase a rival history and report no loss",
-		[]edit{{"replica/compare.go", " || g.forked && g.applied.Index == 0", ""}},
+		[]edit{{"replica/rival.go", "g.log.head.Forked = true", "g.log.head.Forked = false"}},
 		catcher{"internal/core/replica", "TestErasingARivalHistoryReportsALoss"},
+	},
+	{
+		"forget in a crash that a rival history is yet to be reported",
+		[]edit{{"replica/replay.go", "d.require(p.head.UnmarshalVT(d.rest) == nil)", "d.require(p.head.UnmarshalVT(d.rest) == nil)\np.head.Forked = false"}},
+		catcher{"internal/core/replica", "TestARivalHistoryIsReportedThoughItsNodeCrashes"},
+	},
+	{
+		"let any Restart stand for the report of a rival history",
+		[]edit{{"replica/rival.go", "g.doubt.lossy && mark != g.doubtedMark", "g.doubt.lossy"}},
+		catcher{"internal/core/replica", "TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory"},
+	},
+	{
+		"erase a contradicted history and report no loss",
+		[]edit{{"replica/group.go", "g.noteFork(g.answer(from.name))", ""}},
+		catcher{"internal/core/replica", "TestARivalHistoryThatStayedUpIsReported"},
+	},
+	{
+		"erase a rival history of an earlier era and report no loss",
+		[]edit{{"replica/era.go", "g.noteFork(r)", ""}},
+		catcher{"internal/core/replica", "TestARivalHistoryThatAVouchLeftOutIsReported"},
+	},
+	{
+		"put two histories in one term",
+		[]edit{{"replica/absent.go", "least + drawn%least", "least + drawn%1"}, {"replica/lead.go", "g.ask(from) //", "g.sendReport(from, false) //"}},
+		catcher{"internal/core/replica", "TestARivalHistoryThatStayedUpIsReported"},
+	},
+	{
+		"prove a replica current by voters of another history",
+		[]edit{{"replica/current.go", " && g.holdsMark(s.Mark)", ""}},
+		catcher{"internal/core/replica", "TestARivalThatWakesIsNotCurrent"},
+	},
+	{
+		"wait for empty voters while another replica has the group",
+		[]edit{{"replica/compare.go", "if g.lastReplica() {", "if false {"}},
+		catcher{"internal/core/replica", "TestRandomLossesInAMove"},
+	},
+	{
+		"be ready without a link to the other follower",
+		[]edit{{"replica/current.go", " && len(g.brokenLinks()) == 0", ""}},
+		catcher{"internal/core", "TestFollowersThatCannotReachEachOtherAreNotReady"},
+	},
+	{
+		"take a dead voter for a broken link",
+		[]edit{{"replica/current.go", " && !slices.Contains(s.Missing, other)", ""}},
+		catcher{"internal/core", "TestANodeThatDiesAndReturnsLeavesTheOthersReady"},
 	},
 	{
 		"erase a replica as soon as it hears that a vouch left it out",
