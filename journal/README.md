@@ -24,6 +24,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [What a caller cannot see](what-a-caller-cannot-see.md): tokens after old disks, losses that left the list, and misspelt headers
 - [The run that did not converge](the-run-that-did-not-converge.md): slow or stuck, and what was tried to find out
 - [The voter that stayed up](the-voter-that-stayed-up.md): a false `vouch-after` cost more than it should, and three rules for a rival history
+- [Four loose ends](four-loose-ends.md): a lost write that looked saved, followers cut from each other, a report that a crash dropped, a group with no voter, and four more faults of rival histories
 - [Old and empty disks](old-and-empty-disks.md): one way back into a Raft group, for any disk
 - [A directory that may have forgotten](a-directory-that-forgets.md): why a stale placement is dangerous, and the rules against it
 - [Closing the last known gaps](closing-the-last-gaps.md): seven ways to a wrong answer that had been excused

@@ -49,7 +49,7 @@ the client loses no time in turning to the other region.
 **A node is unready while it receives a replica,** so a load balancer spares it during a move. We kept one meaning for `/readyz` rather than add a second probe.
 
 **Ready speaks for one node.** We considered demanding that its peers be current too, so that one 200 would permit any stop. But one dead machine would then take its whole cell out
-of the load balancer. The rolling restart therefore begins by checking every node.
+of the load balancer. The rolling restart therefore begins by checking every node. That missed [two followers that cannot reach each other](four-loose-ends.md#followers-that-cannot-reach-each-other), which are now both unready.
 
 ## Wrong guesses
 

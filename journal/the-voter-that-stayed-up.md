@@ -32,11 +32,9 @@ Two smaller rules followed.
 
 The word also used to cover a disk that the watermark had shown to be old. It no longer does.
 
-## What remains
+## What remained
 
 `TestRandomLossesAreReported` loses any number of disks while voters are missing, and demands that a lossy `Restart` follow every acknowledged write that is gone.
 Run more of it with `go test ./internal/core/replica -run TestRandomLossesAreReported -seeds 2000`.
 
-- An erased replica remembers only in memory that it owes that report. If its process dies before the `Restart` commits, the second loss is not listed, though the first is.
-- If all three voters lose their disks just after a move, and the replica that moved away has not yet been erased, they never found the group again. That replica's report says that it exists.
-  We saw this in one run of 5,000, and have not mended it.
+This left two faults open: a crash could drop the report of an erased rival, and a group could fail to form again after a move. Both [have since been mended](four-loose-ends.md), as have four faults in the rules above.
