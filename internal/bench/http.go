@@ -20,8 +20,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// mostConnections is the size of a pool. A request that finds them all busy waits, and that counts in its latency.
-const mostConnections = 512
+const (
+	// mostConnections is the size of a pool. A request that finds them all busy waits, and that counts in its latency.
+	mostConnections = 256
+	mostQueued      = 1 << 14
+)
 
 // httpTarget sends a buyer's gets, lists and commits as any program could: each is one request of HTTP/1.1 on a
 // pooled connection, to the gateway of the buyer's region, with no retry. It turns the answers back into what the Go
@@ -32,13 +35,16 @@ const mostConnections = 512
 type httpTarget [pb.West + 1]*pool
 
 func (h httpTarget) Send(call client.Call) {
-	p, sent := h[call.Prefer], httpCall{call, time.Now().Add(call.Timeout)}
+	p := h[call.Prefer]
 	select {
-	case p.calls <- sent:
+	case p.calls <- httpCall{call, time.Now().Add(call.Timeout)}:
+		p.grow()
 	default:
-		go p.serve(sent)
+		call.Done(client.Result{Region: call.Prefer, Err: errNoConnection})
 	}
 }
+
+var errNoConnection = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no connection to the gateway was free in time")
 
 type httpCall struct {
 	client.Call
@@ -52,74 +58,76 @@ type pool struct {
 	security       *tls.Config
 	calls          chan httpCall
 	size           atomic.Int32
+	dialling       atomic.Bool
 }
 
 func newPool(ctx context.Context, url, token string, security *tls.Config) *pool {
 	_, address, _ := strings.Cut(url, "://")
-	return &pool{ctx: ctx, address: address, token: token, security: security, calls: make(chan httpCall)}
+	return &pool{ctx: ctx, address: address, token: token, security: security, calls: make(chan httpCall, mostQueued)}
 }
 
-// serve makes a call and then further ones on a connection of its own, or waits for a connection if the pool is full.
-func (p *pool) serve(call httpCall) {
-	if p.size.Add(1) > mostConnections {
-		p.size.Add(-1)
-		p.calls <- call
-		return
+// grow opens one connection at a time, for as long as calls wait. If each of them opened its own, a stall of a tenth
+// of a second would start thousands, and the kernel's search for free ports would then take the whole machine.
+func (p *pool) grow() {
+	if len(p.calls) > 0 && p.size.Load() < mostConnections && p.ctx.Err() == nil && p.dialling.CompareAndSwap(false, true) {
+		p.size.Add(1)
+		go p.serve()
 	}
-	c := &httpConnection{pool: p}
-	defer c.close()
-	for {
-		result := client.Result{Region: call.Prefer, Attempts: 1}
-		if err := c.exchange(call, &result); err != nil {
-			c.close()
-			result.Response, result.Err = nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
-			result.Err.OutcomeUnknown = call.Request.Writes()
-		}
-		call.Done(result)
+}
+
+func (p *pool) dial() (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: answerTimeout}
+	if p.security == nil {
+		return dialer.DialContext(p.ctx, "tcp", p.address)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: p.security}).DialContext(p.ctx, "tcp", p.address)
+}
+
+// serve makes calls on a new connection until it fails. If it cannot be opened, one call fails for that.
+func (p *pool) serve() {
+	defer p.grow()
+	defer p.size.Add(-1)
+	conn, err := p.dial()
+	p.dialling.Store(false)
+	if err == nil {
+		defer conn.Close()
+		p.grow()
+	}
+	c := &httpConnection{pool: p, conn: conn, reader: bufio.NewReaderSize(conn, 16<<10)}
+	for open, lastUsed := true, time.Now(); open; {
+		var call httpCall
 		select {
 		case call = <-p.calls:
 		case <-p.ctx.Done():
 			return
 		}
+		result, now := client.Result{Region: call.Prefer, Attempts: 1}, time.Now()
+		switch {
+		case err != nil || now.After(call.deadline):
+			result.Err, open = errNoConnection, err == nil
+		case now.Sub(lastUsed) > limits.IdleTime/2: // The gateway may be about to close it.
+			p.calls <- call
+			return
+		default:
+			if failure := c.exchange(call, &result); failure != nil {
+				result.Response, result.Err, open = nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", failure), false
+				result.Err.OutcomeUnknown = call.Request.Writes()
+			}
+			lastUsed = now
+		}
+		call.Done(result)
 	}
 }
 
 type httpConnection struct {
 	*pool
-	conn     net.Conn // nil until it is needed
-	reader   *bufio.Reader
-	request  []byte
-	lastUsed time.Time // as the deadline of that call
-}
-
-func (c *httpConnection) close() {
-	if c.conn != nil {
-		_ = c.conn.Close() // Nothing is left to be sent.
-		c.conn = nil
-	}
-}
-
-// open connects afresh if there is no connection, or if the gateway may be about to close this one as idle.
-func (c *httpConnection) open(deadline time.Time) (err error) {
-	if deadline.Sub(c.lastUsed) > limits.IdleTime/2 {
-		c.close()
-	}
-	if c.lastUsed = deadline; c.conn == nil {
-		if dialer := (&net.Dialer{Deadline: deadline}); c.security == nil {
-			c.conn, err = dialer.DialContext(c.ctx, "tcp", c.address)
-		} else {
-			c.conn, err = (&tls.Dialer{NetDialer: dialer, Config: c.security}).DialContext(c.ctx, "tcp", c.address)
-		}
-		if err != nil {
-			return err
-		}
-		c.reader = bufio.NewReaderSize(c.conn, 16<<10)
-	}
-	return c.conn.SetDeadline(deadline)
+	conn    net.Conn
+	reader  *bufio.Reader
+	request []byte
 }
 
 func (c *httpConnection) exchange(call httpCall, result *client.Result) error {
-	if err := c.open(call.deadline); err != nil {
+	if err := c.conn.SetDeadline(call.deadline); err != nil {
 		return err
 	}
 	c.request = c.appendRequest(c.request[:0], call.Request)
@@ -134,9 +142,6 @@ func (c *httpConnection) exchange(call httpCall, result *client.Result) error {
 	content := make([]byte, max(answer.ContentLength, 0))
 	if _, err := io.ReadFull(answer.Body, content); err != nil {
 		return err
-	}
-	if answer.Close {
-		c.close()
 	}
 	result.Unconfirmed = answer.Header.Get("Homeport-Unconfirmed") != ""
 	if answer.StatusCode == http.StatusOK {
