@@ -19,8 +19,8 @@ const (
 // ask no more than three such parts would, or a run with many parts would measure its own questions.
 func (r *run) watch(ctx context.Context, region pb.Region) {
 	request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
-	first := r.now() + r.watchGap()*time.Duration(r.Part)/time.Duration(r.Parts)
-	for due := first; r.sleepUntil(ctx, due); due = max(due+r.watchGap(), r.now()) {
+	first := min(r.now()+r.watchGap()*time.Duration(r.Part)/time.Duration(r.Parts), r.Workload.Length())
+	for due := first; r.sleepUntil(ctx, due); due = r.nextWatch(due) {
 		status := r.ask(ctx, region, statusTimeout, request).Response.GetStatus()
 		if ctx.Err() != nil {
 			return
@@ -32,10 +32,22 @@ func (r *run) watch(ctx context.Context, region pb.Region) {
 	}
 }
 
+// nextWatch does not sleep far past the last phase, since the audit waits for a status.
+func (r *run) nextWatch(due time.Duration) time.Duration {
+	next := max(due+r.watchGap(), r.now())
+	if end := r.Workload.Length(); r.now() < end {
+		return min(next, end+statusGap)
+	}
+	return next
+}
+
 // watchGap is the time between this part's questions for a region's status.
 func (r *run) watchGap() time.Duration {
-	if r.Part == 0 {
+	switch {
+	case r.Part == 0:
 		return statusGap
+	case r.now() >= r.Workload.Length():
+		return statusGap * time.Duration(max(r.Parts/32, 1))
 	}
 	return statusGap * time.Duration(max(r.Parts/4, 1))
 }
