@@ -48,6 +48,9 @@ type Config struct {
 // drainTime lets a gateway that is stopping see a held write through its takeover.
 const drainTime = holdTime + time.Second
 
+// leastThreads go on serving while the kernel has given one of them a wait behind the machine's applications.
+const leastThreads = 3
+
 // Run is a gateway's process. It returns when ctx ends.
 func Run(ctx context.Context, c Config) error {
 	region, err := pb.ParseRegion(c.Region)
@@ -96,7 +99,7 @@ func Run(ctx context.Context, c Config) error {
 	})
 	go cluster.review(ctx)
 	go memory.Govern(ctx, c.Memory)
-	go threads.Govern(ctx)
+	go threads.GovernAbove(ctx, leastThreads)
 
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener}) }()

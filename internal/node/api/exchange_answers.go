@@ -45,7 +45,7 @@ func (e *exchange) enqueue(a answer) {
 	e.queued++
 	switch {
 	case e.attended || e.roundEnding:
-	case a.toWrite:
+	case a.toWrite || e.server.config.Upstream != nil: // A gateway's answers come in rounds too, one for each packet from a node.
 		e.roundEnding = true
 		e.server.config.Backend.Soon(e.mailbox.endRound)
 	case e.queued == 1:

@@ -126,6 +126,9 @@ func New(config Config) *Server {
 	// Four reads to a processor keep a disk busy.
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
 	s.gate = gate.New(usage, processors, max(2, min(4*processors, config.MemoryBytes/readBytes)))
+	if config.Upstream != nil {
+		s.gate = gate.Wide(usage, processors)
+	}
 	s.connections = newConnections(s.gate, usage, s.now, config.MemoryBytes)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())

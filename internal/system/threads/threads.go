@@ -28,12 +28,15 @@ const (
 // Govern sets GOMAXPROCS until ctx ends, never above what it was. A two-core machine is the
 // exception, and gets three threads. There the kernel takes much of both cores, and Go looks at the
 // network only with a thread that has nothing else to do.
-func Govern(ctx context.Context) {
+func Govern(ctx context.Context) { GovernAbove(ctx, 1) }
+
+// GovernAbove is Govern for a process that should keep so many threads, if it may have them.
+func GovernAbove(ctx context.Context, least int) {
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
 	switch {
 	case most > 2:
-		g := governor{most: most, threads: most}
+		g := governor{least: min(least, most), most: most, threads: most}
 		g.run(ctx)
 	case most == 2 && runtime.NumCPU() == 2:
 		runtime.GOMAXPROCS(3)
@@ -42,9 +45,9 @@ func Govern(ctx context.Context) {
 }
 
 type governor struct {
-	most, threads int
-	periods       int
-	cores         float64 // summed over the periods
+	least, most, threads int
+	periods              int
+	cores                float64 // summed over the periods
 }
 
 func (g *governor) run(ctx context.Context) {
@@ -69,6 +72,6 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 	default:
 		g.threads = min(g.threads, int(math.Ceil(mean/comfortable)))
 	}
-	g.periods, g.cores = 0, 0
+	g.periods, g.cores, g.threads = 0, 0, max(g.threads, g.least)
 	return g.threads
 }

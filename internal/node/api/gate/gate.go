@@ -52,6 +52,7 @@ const (
 type Gate struct {
 	usage      *quota.Usage
 	processors int
+	wide       bool // its slots are fixed
 	started    time.Time
 	lookDue    atomic.Int64
 	wasCrowded atomic.Bool
@@ -78,6 +79,18 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
 		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
 	}
+	return g
+}
+
+// Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. Strangers have as few
+// slots as at a node, and the others so many that they wait only behind turns that have been preempted.
+//
+// A gateway shares its machine with applications, so its watch is often late. A node's gate would then come down to one
+// slot, each turn would wait for a thread to be woken, and it would serve half of what its processors can.
+func Wide(usage *quota.Usage, processors int) *Gate {
+	const slotsPerProcessor = 32
+	g := New(usage, processors, slotsPerProcessor*processors)
+	g.slots, g.usual, g.wide = g.most, g.most, true
 	return g
 }
 
@@ -134,7 +147,7 @@ func (t *Turn) Begin(kind Kind, payer quota.Payer) {
 	if !t.tryBegin(kind, payer) {
 		<-t.granted
 		runtime.Gosched()
-	} else if t.gate.crowded() {
+	} else if !t.gate.wide && t.gate.crowded() {
 		runtime.Gosched()
 	}
 }
@@ -268,6 +281,7 @@ func (g *Gate) watch() {
 		}
 	}
 	switch {
+	case g.wide:
 	case now.Sub(g.watchDue) > lateWatch:
 		g.slots, g.wasLate = max(1, g.slots/2), now
 	case busy >= g.processors && g.slots > g.usual:
