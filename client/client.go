@@ -55,8 +55,6 @@ type Config struct {
 	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token,
 	// and a write that a cut makes impossible is refused at once.
 	Gateway bool
-	// Funnel sends everything for a region to one of its nodes, which passes it on. A quiet process's calls then share packets.
-	Funnel bool
 }
 
 // Client is safe for concurrent use.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,6 @@ func (r *region) silence() time.Duration { return clock() - time.Duration(r.hear
 // routes is never changed once shared.
 type routes struct {
 	nodes  []*node
-	entry  []*node   // the one node that a funnel sends to
 	shards [][]*node // the likely leader first; empty until a node has told
 }
 
@@ -40,9 +38,6 @@ type routes struct {
 func (r *routes) copies(tenant string) []*node {
 	if tenant == "" || len(r.shards) == 0 {
 		return nil
-	}
-	if r.entry != nil {
-		return r.entry
 	}
 	return r.shards[pb.ShardOf(tenant, len(r.shards))]
 }
@@ -129,20 +124,6 @@ func (r *region) awaitDoubt(ctx context.Context) {
 	}
 }
 
-// entryOf returns the node that this client keeps to. It is drawn from those that lead no shard, if there are any.
-func (r *region) entryOf(next *routes) []*node {
-	candidates := slices.DeleteFunc(slices.Clone(next.nodes), func(n *node) bool {
-		return n.health() != answering || slices.ContainsFunc(next.shards, func(copies []*node) bool { return len(copies) > 0 && copies[0] == n })
-	})
-	if len(candidates) == 0 || len(next.shards) == 0 {
-		return nil
-	}
-	if was := r.routes.Load().entry; was != nil && slices.Contains(candidates, was[0]) {
-		return was
-	}
-	return []*node{candidates[rand.IntN(len(candidates))]}
-}
-
 // adopt replaces the routes, keeping the connections to nodes that stay. The seeds always stay.
 func (r *region) adopt(told *pb.RoutesResponse) {
 	if told.GetViaGateway() {
@@ -181,9 +162,6 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 		if member.Grpc != "" {
 			keep(member.Grpc)
 		}
-	}
-	if r.cluster.config.Funnel {
-		next.entry = r.entryOf(next)
 	}
 	r.routes.Store(next)
 	for _, n := range leaving {

@@ -50,7 +50,7 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags.StringVar(&f.workload, "workload", "", "the workload file")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates and move counts")
 	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")
-	flags.StringVar(&f.via, "via", "nodes", "how buyers send: nodes (the Go client), funnel (the same, to one node a region), gateways (the Go client, through those in the cluster.json) or http (plain HTTP, through them)")
+	flags.StringVar(&f.via, "via", "nodes", "how buyers send: nodes (the Go client), gateways (the Go client, through those in the cluster.json) or http (plain HTTP, through them)")
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the data and stop")
 	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
 	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")
@@ -72,7 +72,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 		return err
 	}
 	defer disconnect()
-	if f.via == "gateways" || f.via == "http" {
+	if f.via != "nodes" {
 		leave, err := config.UseGateways(f.cluster, f.via == "http")
 		if err != nil {
 			return err
@@ -93,7 +93,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 }
 
 func (f *benchFlags) config() (bench.Config, error) {
-	c := bench.Config{Patience: f.patience, Funnel: f.via == "funnel"}
+	c := bench.Config{Patience: f.patience}
 	w, err := workload.Read(f.workload)
 	if err != nil {
 		return c, err
@@ -111,8 +111,8 @@ func (f *benchFlags) config() (bench.Config, error) {
 			return c, fmt.Errorf("--start-at is %q, but must be Unix seconds or RFC 3339", f.startAt)
 		}
 	}
-	if f.via != "nodes" && f.via != "funnel" && f.via != "gateways" && f.via != "http" {
-		return c, fmt.Errorf("--via is %q, but must be nodes, funnel, gateways or http", f.via)
+	if f.via != "nodes" && f.via != "gateways" && f.via != "http" {
+		return c, fmt.Errorf("--via is %q, but must be nodes, gateways or http", f.via)
 	}
 	if c.Parts > 1 && !f.loadOnly && (f.startAt == "" || f.output.raw == "") {
 		return c, errors.New("a part of a run needs --start-at, the same for all parts, and --raw for its results")

@@ -36,7 +36,7 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
-	target, err := client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls, Funnel: c.Funnel})
+	target, err := client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Token: layout.Token, TLS: tls})
 	if err != nil {
 		return nil, err
 	}

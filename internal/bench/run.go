@@ -47,8 +47,6 @@ type Config struct {
 	Buyers Target
 	// GatewayMeter, if set, returns the CPU time that each gateway of this generator has used, by its name.
 	GatewayMeter func(context.Context) map[string]float64
-	// Funnel has Connect make a client that keeps to one node of each region.
-	Funnel bool
 	// TwoSites says that the cluster has no witness.
 	TwoSites bool
 	// Inflict carries out the events of links and processes, unless they are left to someone else.
