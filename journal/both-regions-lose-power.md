@@ -76,3 +76,6 @@ Our first version of the lost heir could not fail, because the writes had crosse
 Seed 9300668 found one more wait that safety does not demand, with `vouch-after` set. A node booted too late for a `Restart`, and so was erased. It then passed for an emptied disk, which
 the standing word does not cover, and another machine had died meanwhile. But the two that committed the `Restart` hold all that it had acknowledged. So a replica that is erased
 for that reason now hands its term, and its record of having caught up, to its successor.
+
+Seed 9301522 failed in the same way, and no other of that sweep did. With the mend, `make simulate FROM=9320000 SEEDS=2200` and `FROM=9330000 SEEDS=1100` failed none.
+On real processes, `TestWestAloneIsVouchedForAfterBothRegionsLosePower` covers the vouch for West. The lost heir has run only on simulated machines.

@@ -127,6 +127,7 @@ func TestAVouchForWestEndsTheWaitOfShardsWhosePeersHaveNoLeader(t *testing.T) {
 	c := newClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
 	for i := range 16 {
 		c.create(fmt.Sprint("shop-", i), west)
+		c.create(fmt.Sprint("store-", i), east)
 	}
 	writable := func() (n int) {
 		for i := range 16 {
@@ -153,6 +154,8 @@ func TestAVouchForWestEndsTheWaitOfShardsWhosePeersHaveNoLeader(t *testing.T) {
 	}
 	c.must(west, vouch("region"))
 	c.eventually("West writes all its tenants", func() bool { return writable() == 16 })
+	c.must(west, failover(east))
+	c.eventually("West owns East's tenants", func() bool { return c.status(west).TenantsOwned == 32 })
 
 	c.startNode(east, missing, missing.disk)
 	c.converge()
