@@ -47,3 +47,10 @@ that connection, and a peer that leaves them unanswered for 3 s counts as down.
 Segments of the log are written over, and their checksums were seeded with the segment's number. A test filled a document with records for a later
 segment, and a restart replayed one. Each segment now has a random salt in its first record. Zeroing a file before its reuse would do too, but would
 double what the log writes.
+
+## When damage takes the news of a commit
+
+2027-01-05. Two of 8,000 simulated runs with damaged logs ended with a group that could elect nobody. In both, the longest log belonged to a newcomer that had lost the record which said
+that its promotion was committed. In seed 1020001396 the others knew, but the newcomer did not believe them, since it had also lost the commit of a later Restart and so took their history for another.
+It now believes a replica whose last Restart is anywhere in its own log. In seed 1020006400 no replica knew. But the newcomer's log had the next change of members too, and a leader proposes
+that only once the last is committed, so the log itself is the proof.

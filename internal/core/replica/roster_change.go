@@ -30,17 +30,33 @@ func (g *Group) withholdUncommitted(m *raftpb.Message) {
 // Suppose that a removes c from {a, b, c, d}, and dies when only c has heard of the commit. c no longer
 // campaigns. b and d believe that they need three votes of four, and c refuses if its log is longer.
 // Once they know what c knows, they need only each other.
+//
+// The log itself can show it too, since a leader proposes a roster only once the last is committed. That matters if every
+// replica has lost its note of the commit, and the longest log is that of a newcomer which does not know that it may stand.
 func (g *Group) learnRoster(r *replicapb.Report) {
-	committed, _ := g.lineage()
-	sameHistory := !r.Suspect && r.Era.GetNumber() == g.era() && lastMark(r.Lineage) == lastMark(committed)
-	at := position{r.Roster.GetTerm(), r.Roster.GetIndex()}
-	if g.node == nil || g.leader != nil || g.lead != nil || !sameHistory || at.index <= g.log.head.Commit || !g.log.holds(at) {
+	if g.node == nil || g.leader != nil || g.lead != nil {
 		return
 	}
-	// Raft takes a commit index only from a leader, or from the disk as it starts.
-	g.stopRaft()
-	g.log.head.Commit = at.index
-	g.startRaft()
+	commit := g.log.head.Commit
+	if at := (position{r.Roster.GetTerm(), r.Roster.GetIndex()}); g.sharesHistory(r) && g.log.holds(at) {
+		commit = max(commit, at.index)
+	}
+	if rosters := g.log.rosters; len(rosters) > 1 {
+		commit = max(commit, rosters[len(rosters)-2].Index)
+	}
+	if commit > g.log.head.Commit { // Raft takes a commit index only from a leader, or from the disk as it starts.
+		g.stopRaft()
+		g.log.head.Commit = commit
+		g.startRaft()
+	}
+}
+
+// sharesHistory reports whether a position means the same entry to another replica as to this one. The other
+// may know of the commit of a Restart that this one only has in its log.
+func (g *Group) sharesHistory(r *replicapb.Report) bool {
+	committed, _ := g.lineage()
+	mine := lastMark(committed)
+	return !r.Suspect && r.Era.GetNumber() == g.era() && g.holdsMark(lastMark(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
 }
 
 // rosterAnnounced reports whether this replica leads, and most voters know that its roster is committed.

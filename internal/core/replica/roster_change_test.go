@@ -63,8 +63,8 @@ func TestASmallGroupSurvivesAPowerLossWhileItGrows(t *testing.T) {
 	}
 }
 
-// d is sent its promotion and the removal of c together, and loses the record which says that the first is committed.
-func TestATornWriteAtANewcomerDoesNotStopTheElection(t *testing.T) {
+// newcomerWithBothRosters sends d its promotion and the removal of c together. No other replica has the second on its disk.
+func newcomerWithBothRosters(t *testing.T) *cluster {
 	c := running(t, 4, 1)
 	a, d := c.node("a"), c.node("d")
 	c.place(0, "a", "b", "d")
@@ -82,10 +82,29 @@ func TestATornWriteAtANewcomerDoesNotStopTheElection(t *testing.T) {
 	log := d.lists[0].group.log
 	c.await("d to have both rosters", time.Second, func() bool { return log.last() == a.lists[0].group.log.last() })
 	c.Run(10 * time.Millisecond)
+	return c
+}
 
+// d loses the record which says that its promotion is committed.
+func TestATornWriteAtANewcomerDoesNotStopTheElection(t *testing.T) {
+	c := newcomerWithBothRosters(t)
+	d := c.node("d")
+	log := d.lists[0].group.log
 	last := log.slots[len(log.slots)-1].at
 	path := d.host.logs.path(last.segment)
 	c.powerCycle(func() { clear(d.file(t, path)[last.offset+last.size:]) })
+	c.write(1)
+	c.settle()
+}
+
+// Every replica loses that record, as damage to their logs can make them.
+func TestANewcomerTellsFromItsLogThatItWasPromoted(t *testing.T) {
+	c := newcomerWithBothRosters(t)
+	promotion := c.node("b").lists[0].group.roster().Index
+	c.powerCycle(func() {})
+	for _, n := range c.nodes {
+		n.lists[0].group.log.head.Commit = promotion - 1
+	}
 	c.write(1)
 	c.settle()
 }
