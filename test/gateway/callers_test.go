@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -120,6 +121,38 @@ func TestCallersShareConnectionsAndNothingElse(t *testing.T) {
 	}
 	if tokens := c.metric(gateway, "homeport_gateway_tokens"); tokens != 9 {
 		t.Errorf("the gateway remembers %v tokens, and not those of eight shops and the admin", tokens)
+	}
+}
+
+func TestAFrozenOrDeadGatewayCostsOnlyItsOwnCallers(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	s := c.shop("acme")
+	for _, through := range gateways {
+		c.Must(c.Do(through, "PUT", s.record("k"), "1", s.bearer...).OK())
+	}
+	others := func() {
+		for _, through := range []string{"gateway-west", "east-0"} {
+			c.Must(c.Do(through, "PUT", s.record("k"), "2", s.bearer...).OK())
+		}
+	}
+	c.Must(c.Pause(gateway))
+	// This caller gives up while its write is still in the frozen gateway's socket.
+	c.hangUpOn(gateway, s)
+	for thaw := time.Now().Add(2 * time.Second); time.Now().Before(thaw); {
+		others()
+	}
+	var before, after struct{ Seq uint64 }
+	c.Must(c.Do("east-0", "PUT", s.record("k"), "2").JSON(&before))
+	c.Must(c.Resume(gateway))
+	c.Must(c.Do(gateway, "PUT", s.record("k"), "3", s.bearer...).OK())
+	c.Must(c.Kill(gateway))
+	others()
+	c.Must(c.Start(gateway))
+	c.Must(c.WaitServing(t.Context()))
+	c.Must(c.Do(gateway, "PUT", s.record("k"), "4", s.bearer...).JSON(&after))
+	if made := after.Seq - before.Seq; made != 4 {
+		t.Errorf("%d writes were applied after the freeze, and 4 were wanted", made)
 	}
 }
 

@@ -73,7 +73,7 @@ func (c cluster) hangUpOn(gateway string, s shop) {
 	c.Must(err)
 	c.Must(conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
 	if status, err := bufio.NewReader(conn).ReadString('\n'); !os.IsTimeout(err) {
-		c.t.Errorf("a write to a dead region's tenant was not held: %q, %v", status, err)
+		c.t.Errorf("a write that could not be served was not held: %q, %v", status, err)
 	}
 }
 
