@@ -12,38 +12,47 @@ import (
 const (
 	// A message of bulkBytes holds up the small ones behind it on a connection.
 	bulkBytes = 128 << 10
-	// For bulkTime after such an answer, more of them are expected.
+	// So do the small requests of a flow that has more than bulkRequests under way.
+	bulkRequests = 1024
+	// For bulkTime after a large answer, more of them are expected.
 	bulkTime = time.Second
 )
 
 // bulk chooses the requests that go over the gateway's second set of connections.
 //
 // A connection carries its bytes in order, and the kernel buffers megabytes of them. So while one tenant read pages of
-// 4 MiB, every other caller's small put would wait behind several. The size of an answer is not known beforehand,
-// so it is guessed from the last ones that the same token got for the same tenant.
+// 4 MiB, every other caller's small put would wait behind several, and likewise behind a flood of small requests. The size
+// of an answer is not known beforehand, so it is guessed from the last ones that the same token got for the same tenant.
 type bulk struct {
 	seed    maphash.Seed
 	started time.Time
-	// until is by the hash of a token and a tenant. Two that collide only share the slower connections for a while.
-	until [1 << 14]atomic.Int64
+	// flows is by the hash of a token and a tenant. Two that collide only share the slower connections for a while.
+	flows [1 << 14]flow
+}
+
+// flow is the requests of one token for one tenant.
+type flow struct {
+	underWay  atomic.Int64
+	bulkUntil atomic.Int64
 }
 
 func newBulk() *bulk { return &bulk{seed: maphash.MakeSeed(), started: time.Now()} }
 
-func (b *bulk) payerOf(from *caller, request *pb.Request) *atomic.Int64 {
-	return &b.until[maphash.Comparable(b.seed, [2]string{from.token, request.Tenant()})%uint64(len(b.until))]
-}
-
-func (b *bulk) expected(payer *atomic.Int64, request *pb.Request) bool {
-	if request.Writes() {
-		return request.SizeVT() >= bulkBytes
+// begin counts a request until end is called, and reports whether it is bulk.
+func (b *bulk) begin(from *caller, request *pb.Request) (*flow, bool) {
+	f := &b.flows[maphash.Comparable(b.seed, [2]string{from.token, request.Tenant()})%uint64(len(b.flows))]
+	switch until := f.bulkUntil.Load(); {
+	case f.underWay.Add(1) > bulkRequests:
+		return f, true
+	case request.Writes():
+		return f, request.SizeVT() >= bulkBytes
+	default:
+		return f, request.GetList().GetLimit() > limits.DefaultPageItems || until != 0 && time.Since(b.started) < time.Duration(until)
 	}
-	until := payer.Load()
-	return request.GetList().GetLimit() > limits.DefaultPageItems || until != 0 && time.Since(b.started) < time.Duration(until)
 }
 
-func (b *bulk) observe(payer *atomic.Int64, response *pb.Response) {
-	if response.SizeVT() >= bulkBytes {
-		payer.Store(int64(time.Since(b.started) + bulkTime))
+func (b *bulk) end(f *flow, response *pb.Response) {
+	if f.underWay.Add(-1); response.SizeVT() >= bulkBytes {
+		f.bulkUntil.Store(int64(time.Since(b.started) + bulkTime))
 	}
 }

@@ -17,7 +17,7 @@ const holdTime = 10 * time.Second
 // upstream is the cluster, as the backend of a gateway's server.
 type upstream struct {
 	*callers
-	// Large requests and answers have connections of their own: see bulk.
+	// Large messages and floods have connections of their own: see bulk.
 	nodes, bulkNodes *client.Client
 	bulk             *bulk
 	region           pb.Region
@@ -54,14 +54,15 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 			reply(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errUnknownToken}})
 			continue
 		}
-		nodes, payer := u.nodes, u.bulk.payerOf(from, request)
-		if u.bulk.expected(payer, request) {
+		nodes := u.nodes
+		flow, isBulk := u.bulk.begin(from, request)
+		if isBulk {
 			nodes = u.bulkNodes
 		}
 		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Gone: gone, Done: func(result client.Result) {
 			response := u.responseOf(result)
 			response.Id = id
-			u.bulk.observe(payer, response)
+			u.bulk.end(flow, response)
 			if result.Err.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
 				u.forget(from)
 			}
