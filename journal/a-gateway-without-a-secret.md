@@ -36,6 +36,22 @@ The gateway gives up only when every region that it can reach says so. A region 
 **A wrong guess.** We thought that was enough, and the drill's shop then failed 4 and 6 of some 180 requests. The drill cuts the link and then kills East. For about a second and a half West goes on saying `link_cut`, which was true.
 The gateway had been going around the cut, and so knew better: it had heard East a moment ago. Now it believes `link_cut` only if it has not heard the other region for 2 s. So in a real cut, writes are held for the first 2 s.
 
+## Callers who share a connection
+
+We ran seventeen of the attacks of `test/hostile` against a gateway of 512 MiB. No neighbour's request failed, and the gateway never held more than 483 MiB. But a connection carries its bytes in order,
+so the neighbour waited behind the attacker. The gateway now has a second set of connections, for large requests, for tenants whose last answers were large, and for those with over 1,024 requests under way.
+
+| The neighbour's write p50, on a machine that was busy with other work | One set | Two |
+|---|---|---|
+| Beside a flood of small requests | 101 ms | 14, 15 ms |
+| Beside a flood of 4 MiB pages, on four cores | 287 ms | 165 ms |
+| Beside a flood of 1 MiB gets, on four cores | 199 ms | 127 ms |
+| Beside pages that are left unread, on four cores | 130 ms | 177, 283 ms |
+
+So floods of large answers are **not mended**: there the neighbour waits for a processor. The gateway fetches the attacker's pages, finds no room for them in the attacker's share, and drops them. It should reserve that room before it asks.
+
+The second set also found a bug. A node refuses a large batch on a connection that has yet to carry a valid token, and on that set the first request is always large. Every large batch is now preceded by a tiny one that shows a token.
+
 ## Smaller things
 
 - A gateway is a node's own `api` in front of the Go client, so there is one front door to defend. The contract tests run through it unchanged, but for the cut, which a local gateway goes around.
