@@ -38,7 +38,7 @@ The gateway had been going around the cut, and so knew better: it had heard East
 
 ## Callers who share a connection
 
-We ran seventeen of the attacks of `test/hostile` against a gateway of 512 MiB. No neighbour's request failed, and the gateway never held more than 483 MiB. But a connection carries its bytes in order,
+We ran sixteen of the attacks of `test/hostile` against a gateway of 512 MiB. No neighbour's request failed, and the gateway never held more than 483 MiB. But a connection carries its bytes in order,
 so the neighbour waited behind the attacker. The gateway now has a second set of connections, for large requests, for tenants whose last answers were large, and for those with over 1,024 requests under way.
 
 | The neighbour's write p50, on a machine that was busy with other work | One set | Two |

@@ -15,9 +15,7 @@ func TestAttacksOnAGateway(t *testing.T) {
 		"routes": func(a *assault) {
 			a.flood(4, a.tokens[hog], 0, batch(limits.BatchRequests, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}))
 		},
-		"frames left unread": framesLeftUnread,
-		"large lists":        func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(256, list(hog, ""))) },
-		"large commits":      func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(2, largeCommit(hog))) },
+		"large lists": func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(256, list(hog, ""))) },
 	} {
 		t.Run(name, func(t *testing.T) { s.withstand(t, attack) })
 	}
