@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 
@@ -43,7 +45,9 @@ func TestAttacks(t *testing.T) {
 		{"streams left unread", func(a *assault) {
 			a.floodUnread(32, a.tokens[hog], pb.Homeport_Exchange_FullMethodName, batch(64, list(hog, "")))
 		}},
-		{"calls left unread", callsLeftUnread},
+		{"calls left unread", func(a *assault) { callsLeftUnread(a, 4) }},
+		{"calls left unread on many connections", func(a *assault) { callsLeftUnread(a, 600) }},
+		{"calls that are reset at once", callsReset},
 		{"pages left unread", func(a *assault) {
 			request := []byte(head("GET", "/v1/tenants/hog/records", a.tokens[hog]) + "\r\n")
 			a.from(200, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
@@ -198,10 +202,23 @@ func uploadsHalfSent(a *assault) {
 	}
 }
 
-func callsLeftUnread(a *assault) {
+func callsLeftUnread(a *assault, connections int) {
 	message := codec.Encode(list(hog, "").GetList())
 	wire := calls(200, a.tokens[hog], pb.Homeport_List_FullMethodName, len(message), message)
-	a.from(4, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+	a.from(connections, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+}
+
+// callsReset starts calls without a pause, and cancels each as soon as it is sent.
+func callsReset(a *assault) {
+	message := codec.Encode(get(hog, "").GetGet())
+	wire := bytes.NewBuffer(calls(0, "", "", 0, nil))
+	framer, headers := http2.NewFramer(wire, nil), newCallHeaders(a.tokens[hog], pb.Homeport_Get_FullMethodName)
+	for id := uint32(1); wire.Len() < 256<<10; id += 2 {
+		_ = framer.WriteHeaders(headers.frame(id))
+		_ = framer.WriteData(id, true, grpcMessage(len(message), message))
+		_ = framer.WriteRSTStream(id, http2.ErrCodeCancel)
+	}
+	a.from(600, func(target clusterfile.Node) { a.pump(target.GRPC, wire.Bytes()) })
 }
 
 func largeCommit(tenant string) *pb.Request {

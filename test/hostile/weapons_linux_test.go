@@ -125,19 +125,14 @@ func (a *assault) hold(address string, sent []byte) {
 // calls returns the bytes of an HTTP/2 connection that makes so many gRPC calls. Each claims a message of
 // some length and sends what it is given of it, which no gRPC library would do.
 func calls(count int, token, method string, claimed int, message []byte) []byte {
-	var wire, headers bytes.Buffer
+	var wire bytes.Buffer
 	_, _ = io.WriteString(&wire, http2.ClientPreface)
-	framer, encoder := http2.NewFramer(&wire, nil), hpack.NewEncoder(&headers)
+	framer, headers := http2.NewFramer(&wire, nil), newCallHeaders(token, method)
 	_ = framer.WriteSettings()
-	body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(claimed)), message...)
+	body := grpcMessage(claimed, message)
 	for i := range count {
 		id := uint32(2*i + 1)
-		headers.Reset()
-		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method}, {":authority", "h"},
-			{"content-type", "application/grpc"}, {"authorization", "Bearer " + token}} {
-			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
-		}
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})
+		_ = framer.WriteHeaders(headers.frame(id))
 		for piece := range slices.Chunk(body, 16<<10) {
 			_ = framer.WriteData(id, false, piece)
 		}
@@ -146,6 +141,32 @@ func calls(count int, token, method string, claimed int, message []byte) []byte 
 		}
 	}
 	return wire.Bytes()
+}
+
+func grpcMessage(claimed int, message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(claimed)), message...)
+}
+
+// callHeaders encodes the headers of one connection's calls.
+type callHeaders struct {
+	token, method string
+	encoded       bytes.Buffer
+	encoder       *hpack.Encoder
+}
+
+func newCallHeaders(token, method string) *callHeaders {
+	h := &callHeaders{token: token, method: method}
+	h.encoder = hpack.NewEncoder(&h.encoded)
+	return h
+}
+
+func (h *callHeaders) frame(stream uint32) http2.HeadersFrameParam {
+	h.encoded.Reset()
+	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", h.method}, {":authority", "h"},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + h.token}} {
+		_ = h.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	return http2.HeadersFrameParam{StreamID: stream, BlockFragment: h.encoded.Bytes(), EndHeaders: true}
 }
 
 // head returns the start of an HTTP request, without the empty line that would end its headers.

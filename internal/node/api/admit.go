@@ -153,7 +153,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 		clock.Sleep(ctx, hangUpWait)
 		l.turn.Begin(l.from.payer())
 	}
-	if refusal = s.keyring.Recheck(l.caller); p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
+	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
 		refusal = errGone
 	}
 	if refusal != nil {
@@ -184,17 +184,19 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	select {
 	case a := <-replies:
 		defer s.memory.Release(a.held)
-		l.turn.Begin(l.from.payer())
-		// A read may have waited, and must not show what was written after its caller was revoked.
-		if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
-			a.Response = refusal.Response()
+		if l.turn.Begin(l.from.payer()) {
+			// A read may have waited, and must not show what was written after its caller was revoked.
+			if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
+				a.Response = refusal.Response()
+			}
+			deliver(a.Response)
+			return
 		}
-		deliver(a.Response)
 	case <-ctx.Done():
 		// The backend may still work on it, so it keeps its memory.
 		go func() { s.memory.Release((<-replies).held) }()
-		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
-		refusal.OutcomeUnknown = p.writes
-		deliver(refusal.Response())
 	}
+	refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
+	refusal.OutcomeUnknown = p.writes
+	deliver(refusal.Response())
 }

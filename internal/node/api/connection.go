@@ -53,16 +53,20 @@ func (c *connection) payer() (gate.Kind, quota.Payer) {
 // pause ends the connection's turn, if it has one.
 func (c *connection) pause() { c.turn.End() }
 
-// resume waits for the connection's next turn, unless it has one.
-func (c *connection) resume() {
+// newTurn returns a further line of work for the connection, such as one of its calls.
+func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurn(c.closed) }
+
+// resume waits for the connection's next turn, unless it has one. It reports false if the connection closes.
+func (c *connection) resume() bool {
 	kind, payer := c.payer()
 	if kind == gate.Stranger {
 		defer c.spareWhileWaiting()()
 	}
-	c.turn.Begin(kind, payer)
-	if c.isClosed() {
+	if c.turn.Begin(kind, payer); c.isClosed() {
 		c.pause()
+		return false
 	}
+	return true
 }
 
 func (c *connection) isClosed() bool {
@@ -82,8 +86,9 @@ func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {
-		c.wasRead = true
-		c.resume()
+		if c.wasRead = true; !c.resume() {
+			return 0, net.ErrClosed
+		}
 	}
 	return n, err
 }

@@ -125,8 +125,8 @@ func (c *grpcConnection) Read(p []byte) (int, error) {
 	c.writing.Lock()
 	c.writing.Unlock() //nolint:staticcheck // it only waits
 	n, err := c.raw.receive(c.securedConnection, p, 0)
-	if n > 0 {
-		c.raw.resume() // TLS may have had these bytes already.
+	if n > 0 && !c.raw.resume() { // TLS may have had these bytes already.
+		return 0, net.ErrClosed
 	}
 	if data, crumbs := c.dataIn(p[:n]); data > 0 {
 		c.change(data, crumbs, 0)

@@ -91,7 +91,9 @@ func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *
 		r = new(*r) // net/http looks at the type of its own request's body
 		r.Body = &countedBody{ReadCloser: r.Body, of: c}
 	}
-	c.raw.resume()
+	if !c.raw.resume() {
+		panic(http.ErrAbortHandler)
+	}
 	handler.ServeHTTP(w, r)
 }
 

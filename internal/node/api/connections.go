@@ -107,7 +107,8 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, table: t, turn: t.gate.NewTurn(), closed: make(chan struct{}), sparedUntil: t.now().Add(t.grace())}
+	c := &connection{Conn: accepted, table: t, closed: make(chan struct{}), sparedUntil: t.now().Add(t.grace())}
+	c.turn = c.newTurn()
 	address, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
 	t.mu.Lock()
 	t.opened++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -122,7 +123,10 @@ func (e *exchange) receive() {
 			e.end(err)
 			return
 		}
-		e.turn.Begin(e.from.payer())
+		if !e.turn.Begin(e.from.payer()) {
+			e.end(net.ErrClosed)
+			return
+		}
 		caller, refusal := e.server.caller(e.ctx)
 		if refusal == nil {
 			encoded, refusal = validate.Batch(encoded[:0], frame)
@@ -172,8 +176,10 @@ func (e *exchange) ping() {
 	}
 	go func() {
 		_, payer := e.from.payer()
-		turn := e.server.gate.NewTurn()
-		turn.Begin(gate.Reading, payer)
+		turn := e.server.gate.NewTurn(e.ctx.Done())
+		if !turn.Begin(gate.Reading, payer) {
+			return
+		}
 		defer turn.End()
 		e.mu.Lock()
 		e.pinged, e.ponged = false, true
@@ -261,8 +267,11 @@ func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) boo
 			e.refuse(p.id, refusal)
 			return
 		}
-		turn := s.gate.NewTurn()
-		turn.Begin(gate.Serving, p.held.Payer)
+		turn := s.gate.NewTurn(e.ctx.Done())
+		if !turn.Begin(gate.Serving, p.held.Payer) {
+			s.memoryOf(&p).Release(p.held)
+			return
+		}
 		defer turn.End()
 		e.newBatch(caller, []pass{p}).submit(turn)
 	}()

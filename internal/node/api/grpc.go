@@ -120,7 +120,7 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 
 func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 	from := connectionOf(stream.Context())
-	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw, s.gate.NewTurn())
+	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw, from.raw.newTurn())
 	if refusal, ours := errors.AsType[*pb.Error](err); ours {
 		return statusOf(refusal)
 	}
@@ -144,8 +144,10 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		if err := receive(&body); err != nil {
 			return nil, err
 		}
-		size, turn := len(body), s.gate.NewTurn()
-		turn.Begin(from.raw.payer())
+		size, turn := len(body), from.raw.newTurn()
+		if !turn.Begin(from.raw.payer()) {
+			return nil, statusOf(errGone)
+		}
 		defer turn.End()
 		from.consumed(size)
 		caller, refusal := s.caller(ctx)

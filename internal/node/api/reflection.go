@@ -38,7 +38,7 @@ func (r guardedRegistrar) RegisterService(service *grpc.ServiceDesc, implementat
 	handle := stream.Handler
 	stream.Handler = func(server any, stream grpc.ServerStream) error {
 		from := connectionOf(stream.Context())
-		turn := from.raw.table.gate.NewTurn()
+		turn := from.raw.newTurn()
 		defer turn.End()
 		return handle(server, guardedStream{stream, from, turn})
 	}
@@ -61,7 +61,9 @@ func (s guardedStream) RecvMsg(question any) error {
 	if len(frame) > limits.OpaqueBytes {
 		return statusOf(validate.TooLarge("a question for reflection may take %d bytes", limits.OpaqueBytes))
 	}
-	s.turn.Begin(s.from.raw.payer())
+	if !s.turn.Begin(s.from.raw.payer()) {
+		return statusOf(errGone)
+	}
 	s.from.consumed(len(frame))
 	return proto.Unmarshal(frame, question.(proto.Message))
 }

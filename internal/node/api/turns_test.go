@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -196,4 +197,21 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 	if second := c.answers(t, 1); second[1].GetGet() == nil {
 		t.Errorf("the hog's commit got %v once there was room", second)
 	}
+}
+
+// Nothing counts the memory of a connection that has been closed, so its work must not go on waiting.
+func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	for s.gate.Waiting(gate.Reading) == 0 { // These reads are stuck on the disk for good.
+		go s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Payer{})
+		time.Sleep(time.Millisecond)
+	}
+	conn, stuck := dial(t, s), s.gate.Waiting(gate.Reading)
+	const calls = 100
+	for range calls {
+		go pb.NewHomeportClient(conn).Get(bearing(t, tenantToken), &pb.GetRequest{Tenant: "acme", Key: "k"})
+	}
+	await(func() bool { return s.gate.Waiting(gate.Reading) >= stuck+calls })
+	conn.Close()
+	await(func() bool { return s.memory.Held() == 0 })
 }

@@ -56,10 +56,9 @@ func (s *Server) await(gone <-chan struct{}, payer quota.Payer, arrived machine.
 // outside any turn, and returns outside one.
 func (s *Server) admitLater(gone <-chan struct{}, refused pass, admit func() (pass, *pb.Error)) (p pass, refusal *pb.Error) {
 	p, refusal = refused, errNoMemory
-	began, turn := s.now(), s.gate.NewTurn()
+	began, turn := s.now(), s.gate.NewTurn(gone)
 	s.await(gone, refused.held.Payer, began, func() bool {
-		if s.memoryOf(&refused).Fits(refused.held) {
-			turn.Begin(gate.Serving, refused.held.Payer)
+		if s.memoryOf(&refused).Fits(refused.held) && turn.Begin(gate.Serving, refused.held.Payer) {
 			p, refusal = admit()
 			turn.End()
 		}

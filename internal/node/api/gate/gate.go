@@ -122,34 +122,60 @@ func (g *Gate) Overloaded(payer quota.Payer) bool {
 // Turn is one line of work, which holds a slot between each Begin and End. It is safe from any goroutine.
 type Turn struct {
 	gate      *Gate
+	gone      <-chan struct{}
 	beginning sync.Mutex
 	granted   chan struct{}
 
 	// These are guarded by the gate's lock.
 	running bool
+	// abandoned is set once its caller has gone. It may still be in a queue, and is dropped when it comes up.
+	abandoned bool
 	kind    Kind
 	payer   quota.Payer
 	began   machine.Instant
 }
 
-// NewTurn returns a turn that has not begun.
-func (g *Gate) NewTurn() *Turn { return &Turn{gate: g} }
+// NewTurn returns a turn that has not begun, for a caller who is there until gone is closed.
+func (g *Gate) NewTurn(gone <-chan struct{}) *Turn { return &Turn{gate: g, gone: gone} }
 
-// Begin waits for a slot, unless the turn has begun already.
+// Begin waits for a slot, unless the turn has begun already. It reports false as soon as the caller has gone, and the work
+// must then be dropped. Nobody is charged for the memory of a closed connection, so none of its work may go on waiting:
+// a flood's is served last, and would pile up without limit.
 //
 // If others wait, in the gate or in Go's scheduler, it then goes to the back of Go's queue with its slot. Without that,
 // callers who pass a slot from one to the next would keep a processor to themselves, since Go runs a goroutine that was
 // just woken before all others. And on one thread no slot would ever be found taken, so that 300 callers would each run
 // for their 10 ms in front of the core's loop. As it is they find the slots taken, and leave Go's queue for the gate's.
-func (t *Turn) Begin(kind Kind, payer quota.Payer) {
+func (t *Turn) Begin(kind Kind, payer quota.Payer) bool {
 	t.beginning.Lock()
 	defer t.beginning.Unlock()
-	if !t.tryBegin(kind, payer) {
-		<-t.granted
-		runtime.Gosched()
-	} else if !t.gate.wide && t.gate.crowded() {
-		runtime.Gosched()
+	select {
+	case <-t.gone:
+		t.abandon()
+		return false
+	default:
 	}
+	if t.tryBegin(kind, payer) {
+		if !t.gate.wide && t.gate.crowded() {
+			runtime.Gosched()
+		}
+		return true
+	}
+	select {
+	case <-t.granted:
+		runtime.Gosched()
+		return true
+	case <-t.gone:
+		t.abandon()
+		return false
+	}
+}
+
+func (t *Turn) abandon() {
+	t.gate.mu.Lock()
+	t.abandoned = true
+	t.gate.mu.Unlock()
+	t.End() // It may have been given a slot meanwhile.
 }
 
 // crowded reports whether many goroutines wait for a thread. It looks once in a lookPeriod at most.
@@ -256,9 +282,10 @@ func (g *Gate) dispatch() {
 			return
 		}
 		t, _ := next.Pop(next.Next())
-		next.waiting--
-		g.seat(t)
-		t.granted <- struct{}{}
+		if next.waiting--; !t.abandoned {
+			g.seat(t)
+			t.granted <- struct{}{}
+		}
 	}
 }
 

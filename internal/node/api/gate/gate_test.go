@@ -19,7 +19,7 @@ func await(condition func() bool) {
 
 // begin returns a turn that has a slot.
 func begin(g *Gate, kind Kind, credential string) *Turn {
-	turn := g.NewTurn()
+	turn := g.NewTurn(nil)
 	turn.Begin(kind, quota.PayerOf(credential, ""))
 	return turn
 }
@@ -52,7 +52,7 @@ func TestAPayerMayHaveAllThatNobodyElseWants(t *testing.T) {
 	usage.Charge(quota.PayerOf("hog", ""), time.Hour)
 	g := New(usage, 8, 32)
 	for range 7 {
-		if !g.NewTurn().tryBegin(Reading, quota.PayerOf("hog", "")) {
+		if !g.NewTurn(nil).tryBegin(Reading, quota.PayerOf("hog", "")) {
 			t.Fatal("it waits beside a free slot")
 		}
 	}
@@ -61,7 +61,7 @@ func TestAPayerMayHaveAllThatNobodyElseWants(t *testing.T) {
 func TestStrangersWaitWhileCallersDoNot(t *testing.T) {
 	g := New(&quota.Usage{}, 4, 16)
 	begin(g, Stranger, "one")
-	if g.NewTurn().tryBegin(Stranger, quota.PayerOf("another", "")) || !g.NewTurn().tryBegin(Serving, quota.PayerOf("shop", "")) {
+	if g.NewTurn(nil).tryBegin(Stranger, quota.PayerOf("another", "")) || !g.NewTurn(nil).tryBegin(Serving, quota.PayerOf("shop", "")) {
 		t.Error("a second stranger got a slot, or a caller got none")
 	}
 }
