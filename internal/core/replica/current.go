@@ -53,11 +53,12 @@ type standings struct {
 // Current reports whether the replica is current at an instant. Safe from any goroutine.
 func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.currentUntil.Load() }
 
-// Isolated reports whether this node hears no other that the group is placed on.
+// Isolated reports whether this node has heard no other that the group is placed on for longer than a busy node is ever silent.
+// One that is really cut off stays current for longer than that, so nobody waits for the verdict.
 func (g *Group) Isolated() bool {
 	return !slices.ContainsFunc(g.placement, func(node string) bool {
 		p := g.host.peers[raftID(node)]
-		return p != nil && p.heard
+		return p != nil && (p.heard || p.lastHeard != 0 && g.host.now-p.lastHeard <= longestHiccup)
 	})
 }
 

@@ -107,7 +107,7 @@ func (s *Shard) Status() replica.Status { return s.status }
 // Current reports whether the replica is current at an instant, and so may be read. Safe from any goroutine.
 func (s *Shard) Current(now machine.Instant) bool { return s.group.Current(now) }
 
-// Isolated reports whether this node hears none of the shard's other nodes.
+// Isolated reports whether this node is cut off from all of the shard's other nodes.
 func (s *Shard) Isolated() bool { return s.group.Isolated() }
 
 // SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
