@@ -39,6 +39,7 @@ type Config struct {
 	Cluster     string
 	MemoryBytes int64
 	PassedBytes int
+	TenantBytes int
 	Shards      int
 	Watermark   []byte
 	VouchAfter  time.Duration
@@ -88,7 +89,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes, TenantBytes: c.TenantBytes,
 		DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
 	host, err := replica.Open(m, replica.Config{

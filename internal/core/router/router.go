@@ -33,6 +33,8 @@ type Parts struct {
 	Mirror    *mirror.Mirror
 	// PassedBytes is the memory for requests that other nodes pass on, and also for the answers that are being read for them.
 	PassedBytes int
+	// TenantBytes, unless zero, is the memory for the tenants of this node's shards.
+	TenantBytes int
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
 	DefaultMaxBytes uint64
 	// Usage is charged for the work that is done here for callers, and orders it.
@@ -74,6 +76,7 @@ type Router struct {
 	intake       intake
 	reads        readQueue
 	passedMemory *quota.Memory // of the requests that other nodes have passed on
+	crossing     *quota.Memory // the bytes of the small writes that are on their way to the other region
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -86,6 +89,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
 	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
 	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, paced: map[quota.Payer]*pacing{}}
+	r.crossing = quota.NewMemory(crossingBytes)
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)

@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -19,6 +20,11 @@ const (
 	officePatience = 100 * time.Millisecond
 	// A planned move pauses its tenants until the target has the shard's whole backlog.
 	longestMoveBacklog = 10_000
+	// Small writes cross the link in the order in which they are sent, and expire within a second. So what a node has under way
+	// is shared out as its memory is: a tenant may have half of crossingBytes, which is 40 ms of a link of 200 Mbit/s.
+	crossingBytes = 2 << 20
+	// A write that has found no room there by crossingPatience is refused, since it might no longer cross in time.
+	crossingPatience = 350 * time.Millisecond
 )
 
 // write takes a write or a move to the shard's leader, and there decides where it goes.
@@ -82,16 +88,38 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
 		r.hesitate(j, r.errOwnerUnreachable(request), r.Lease.Standing().LinkUp)
 	default:
-		j.out = true
-		r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
-			j.out = false
-			if response == nil {
-				r.later(j, r.errOwnerUnreachable(request))
-			} else {
-				r.respond(j, response)
-			}
-		})
+		r.cross(j, s, epoch)
 	}
+}
+
+func errLinkShare() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "this tenant and token have as much on its way to the other region as they may; wait a second and send less")
+}
+
+// cross sends a write over the link, if its payer has room there.
+func (r *Router) cross(j *job, s *shard.Shard, epoch uint64) {
+	request := j.GetRequest()
+	held := quota.Holding{Payer: quota.PayerFor(j.Actor, request), Bytes: request.SizeVT()}
+	switch {
+	case held.Bytes > limits.SmallWriteBytes: // It has a connection of its own, and time for its size.
+		held.Bytes = 0
+	case r.crossing.Reserve(held):
+	case r.m.Now().Sub(j.began) < crossingPatience:
+		r.later(j, errLinkShare())
+		return
+	default:
+		r.refuse(j, errLinkShare())
+		return
+	}
+	j.out = true
+	r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
+		r.crossing.Release(held)
+		if j.out = false; response == nil {
+			r.later(j, r.errOwnerUnreachable(request))
+		} else {
+			r.respond(j, response)
+		}
+	})
 }
 
 // lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.
@@ -150,6 +178,21 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 	}, limits.WriteWait)
 }
 
+// hasRoomForTenant reports whether a tenant exists already, or would fit in the memory for tenants. Both regions
+// hold every tenant, and a node shares its shards with its cell, so the leader can judge for all the replicas.
+func (r *Router) hasRoomForTenant(s *shard.Shard, name string) bool {
+	if _, epoch := s.Owner(name); epoch != 0 || r.TenantBytes == 0 {
+		return true
+	}
+	held := 0
+	for i := range r.shards {
+		if s := r.shards[i].Load(); s != nil {
+			held += s.TenantBytes()
+		}
+	}
+	return held < r.TenantBytes
+}
+
 // mayPropose checks the lease, and all else that a proposal needs. If it says no, it has dealt with the job.
 func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	standing := r.Lease.Standing()
@@ -163,6 +206,8 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case !r.hasRoom(j):
+	case request.GetCreateTenant() != nil && !r.hasRoomForTenant(s, request.Tenant()):
+		r.refuse(j, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "node %s holds as many tenants as its memory allows; have an operator add memory or nodes", r.m.Self().Name))
 	case needsLink && !r.Mirror.Linked(s.ID):
 		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
 	case r.m.Now() >= j.deadline:

@@ -106,13 +106,19 @@ func (s *shownTenants) row(name string) *row {
 }
 
 // census counts a shard's tenants.
-type census struct{ all, owned, away int }
+type census struct{ all, owned, away, bytes int }
+
+// tenantBytes is the memory that a tenant takes besides its name: its row, and its places in the two indexes.
+const tenantBytes = 224
+
+// TenantBytes returns the memory that the shard's tenants take.
+func (s *Shard) TenantBytes() int { return s.tenants.bytes }
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
 	if name == unborn || !r.exists() {
 		return
 	}
-	c.all += n
+	c.all, c.bytes = c.all+n, c.bytes+n*(tenantBytes+len(name))
 	if r.owner == here {
 		c.owned += n
 		if r.home != here {

@@ -61,6 +61,9 @@ func Store(budget Bytes) Bytes {
 // the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
 func Callers(budget Bytes) Bytes { return budget / 8 }
 
+// Tenants is the most that the tenants of a node's shards may take. Every one of them is kept in memory.
+func Tenants(budget Bytes) Bytes { return budget / 8 }
+
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
 // By default Go collects each time the live heap has doubled. That is too often for a small one, since
