@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -77,10 +78,18 @@ func (k *Keys) ForPeers() *tls.Config {
 	}
 }
 
+// verify follows a chain from the authority down, so that no key is used before it is known to be genuine. From the leaf up,
+// a stranger could have each handshake try a hundred signatures, with keys that it chose for being slow.
 func (k *Keys) verify(state tls.ConnectionState) error {
+	const longestChain = 4
+	if len(state.PeerCertificates) > longestChain {
+		return fmt.Errorf("a chain may have %d certificates", longestChain)
+	}
 	options := x509.VerifyOptions{Roots: k.authorities, Intermediates: x509.NewCertPool()}
-	for _, intermediate := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(intermediate)
+	for _, intermediate := range slices.Backward(state.PeerCertificates[1:]) {
+		if _, err := intermediate.Verify(options); err == nil {
+			options.Intermediates.AddCert(intermediate)
+		}
 	}
 	_, err := state.PeerCertificates[0].Verify(options)
 	return err

@@ -43,9 +43,10 @@ const (
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
 	lookPeriod     = 5 * time.Millisecond
-	// A turn that has lasted for longestTurn loses its slot, unless it is Reading. It may be inside gRPC or net/http,
-	// waiting for something that its caller controls. Its payer is still charged for all of the time.
-	longestTurn = 20 * time.Millisecond
+	// A turn may be inside gRPC or net/http, waiting for something that its caller controls. So unless it is Reading, it loses
+	// its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its payer is charged for all of the time.
+	stuckTurn   = 20 * time.Millisecond
+	longestTurn = 500 * time.Millisecond
 )
 
 // Gate is safe from any goroutine.
@@ -297,12 +298,15 @@ func (g *Gate) watchSoon() {
 // watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
 // away while none is. It halves them if it is late itself, which also shows when other processes want the machine.
 func (g *Gate) watch() {
-	busy := busyGoroutines()
+	busy, longest := busyGoroutines(), longestTurn
+	if busy < max(1, runtime.GOMAXPROCS(0)-1) {
+		longest = stuckTurn
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.now()
 	for _, t := range slices.Clone(g.holders) {
-		if t.kind != Reading && now.Sub(t.began) > longestTurn {
+		if t.kind != Reading && now.Sub(t.began) > longest {
 			g.charge(t)
 			g.unseat(t)
 		}

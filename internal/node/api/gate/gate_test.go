@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,7 +77,7 @@ func TestReadsThatAreStuckLeaveASlotAndAreNotAddedTo(t *testing.T) {
 		}()
 	}
 	await(func() bool { return g.Waiting(Reading) == 2*reads })
-	time.Sleep(2 * longestTurn)
+	time.Sleep(2 * stuckTurn)
 	if turn := begin(g, Serving, "operator"); turn.TryReading() || reading.Load() > reads {
 		t.Errorf("%d reads are under way, or another went ahead of those that wait", reading.Load())
 	}
@@ -99,5 +100,19 @@ func TestATurnThatNeverEndsLosesItsSlotAndIsPaidFor(t *testing.T) {
 	begin(g, Stranger, "next")
 	if !usage.Less(quota.PayerOf("next", ""), quota.PayerOf("stuck", "")) {
 		t.Error("it was free")
+	}
+}
+
+// If a turn that computes lost its slot as a stuck one does, another would start every 20 ms, and each would slow the rest.
+func TestATurnThatKeepsAThreadBusyKeepsItsSlot(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	g := New(&quota.Usage{}, 2, 1)
+	holder, began := begin(g, Stranger, "one"), time.Now()
+	defer holder.End()
+	g.NewTurn(nil).tryBegin(Stranger, quota.PayerOf("another", ""))
+	for time.Since(began) < 5*stuckTurn {
+	}
+	if g.Waiting(Stranger) == 0 && time.Since(began) < longestTurn {
+		t.Error("a second stranger got a slot")
 	}
 }
