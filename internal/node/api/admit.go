@@ -50,8 +50,11 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 		defer from.resume()
 	}
 	hash, caller, refusal := s.identify(ctx, token)
-	if refusal == nil {
-		from.usedBy(caller.Name)
+	if refusal == nil && from.usedBy(caller.Name) {
+		// One read can bring two hundred calls. The rest of them must not be served in the strangers' slot, and at their cost.
+		if from.pause(); !from.resume() {
+			return hash, nil, errGone
+		}
 	}
 	return hash, caller, refusal
 }

@@ -135,14 +135,14 @@ func (c *connection) spareWhileWaiting() (done func()) {
 	}
 }
 
-// usedBy gives the connection to a credential.
-func (c *connection) usedBy(credential string) {
+// usedBy gives the connection to a credential, and reports whether it was another's.
+func (c *connection) usedBy(credential string) (changed bool) {
 	t, to := c.table, &c.table.known
 	c.mu.Lock()
 	unchanged := c.owner == nil || c.owner.pool == to && c.owner.name == credential
 	c.mu.Unlock()
 	if unchanged {
-		return
+		return false
 	}
 	t.mu.Lock()
 	if !c.isClosed() {
@@ -152,6 +152,7 @@ func (c *connection) usedBy(credential string) {
 	if to.held.Load() > to.limit {
 		t.evict(to, to.limit)
 	}
+	return true
 }
 
 // ownerNamed is called with the table's lock held.

@@ -36,10 +36,6 @@ const (
 const (
 	// The gate looks at the processors every watchPeriod, for as long as somebody waits.
 	watchPeriod = time.Millisecond
-	// A look that is this late has waited for a processor, as the core's loop then does too.
-	lateWatch = 5 * time.Millisecond
-	// After that no slot is added for calmTime, unless nothing at all is running.
-	calmTime = 50 * time.Millisecond
 	// manyGoroutines is more than wait for a thread on a node that keeps up.
 	manyGoroutines = 16
 	lookPeriod     = 5 * time.Millisecond
@@ -53,7 +49,7 @@ const (
 type Gate struct {
 	usage      *quota.Usage
 	processors int
-	wide       bool // its slots are fixed
+	wide       bool // no turn yields to a core
 	started    time.Time
 	lookDue    atomic.Int64
 	wasCrowded atomic.Bool
@@ -65,7 +61,6 @@ type Gate struct {
 	queues             [kinds]queue
 	backlog            quota.Backlog // of reads
 	watching           bool
-	watchDue, wasLate  machine.Instant
 }
 
 type queue struct {
@@ -85,9 +80,6 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 
 // Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. Strangers have as few
 // slots as at a node, and the others so many that they wait only behind turns that have been preempted.
-//
-// A gateway shares its machine with applications, so its watch is often late. A node's gate would then come down to one
-// slot, each turn would wait for a thread to be woken, and it would serve half of what its processors can.
 func Wide(usage *quota.Usage, processors int) *Gate {
 	const slotsPerProcessor = 32
 	g := New(usage, processors, slotsPerProcessor*processors)
@@ -131,9 +123,9 @@ type Turn struct {
 	running bool
 	// abandoned is set once its caller has gone. It may still be in a queue, and is dropped when it comes up.
 	abandoned bool
-	kind    Kind
-	payer   quota.Payer
-	began   machine.Instant
+	kind      Kind
+	payer     quota.Payer
+	began     machine.Instant
 }
 
 // NewTurn returns a turn that has not begun, for a caller who is there until gone is closed.
@@ -291,12 +283,12 @@ func (g *Gate) dispatch() {
 }
 
 func (g *Gate) watchSoon() {
-	g.watching, g.watchDue = true, g.now().Add(watchPeriod)
+	g.watching = true
 	time.AfterFunc(watchPeriod, g.watch)
 }
 
 // watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
-// away while none is. It halves them if it is late itself, which also shows when other processes want the machine.
+// away while none is.
 func (g *Gate) watch() {
 	busy, longest := busyGoroutines(), longestTurn
 	if busy < max(1, runtime.GOMAXPROCS(0)-1) {
@@ -312,13 +304,9 @@ func (g *Gate) watch() {
 		}
 	}
 	switch {
-	case g.wide:
-	case now.Sub(g.watchDue) > lateWatch:
-		g.slots, g.wasLate = max(1, g.slots/2), now
 	case busy >= g.processors && g.slots > g.usual:
 		g.slots--
-	case len(g.holders) < g.slots:
-	case busy == 0 || now.Sub(g.wasLate) > calmTime && (g.slots < g.usual || busy < g.processors-1):
+	case busy < max(1, g.processors-1) && len(g.holders) >= g.slots:
 		g.slots = min(g.most, g.slots+1)
 	}
 	g.dispatch()
