@@ -28,35 +28,59 @@ func scrambled(key string) string {
 	return fmt.Sprintf("%q", text)
 }
 
+const storeFolder, logFolder = "data/copies/store/", "data/copies/log/"
+
 // spoil flips a bit of a key's document wherever a node's store has it.
 func (c *cluster) spoil(n *node, key string) {
 	c.Helper()
-	const folder = "data/copies/store/"
+	if c.spoilIn(n, storeFolder, key, func(_ []byte) bool { return true }) == 0 {
+		c.Fatalf("the store of %s does not have record %s", n.name, key)
+	}
+}
+
+// spoilIn flips a bit of a key's document in the files of a folder, wherever it accepts what comes before the document.
+func (c *cluster) spoilIn(n *node, folder, key string, accept func(before []byte) bool) (found int) {
+	c.Helper()
 	names, _ := n.disk.List(folder)
-	text, found := []byte(scrambled(key))[20:60], false
+	text := []byte(scrambled(key))[:60]
 	for _, name := range names {
 		err := enginetest.Spoil(n.disk, folder+name, func(data []byte) {
-			for i := bytes.Index(data, text); i >= 0; i = bytes.Index(data, text) {
-				data[i] ^= 1
-				found = true
+			for i := range data {
+				if bytes.HasPrefix(data[i:], text) && accept(data[:i]) {
+					data[i+20] ^= 1
+					found++
+				}
 			}
 		})
 		if err != nil {
 			c.Fatal(err)
 		}
 	}
-	if !found {
-		c.Fatalf("the store of %s does not have record %s", n.name, key)
-	}
+	return found
 }
 
-func (c *cluster) spoilEverywhere(key string, regions ...pb.Region) {
+// spoilStores leaves the document in the Raft logs.
+func (c *cluster) spoilStores(key string, regions ...pb.Region) {
 	c.Helper()
 	for _, region := range regions {
 		for _, n := range c.nodes[region] {
 			c.spoil(n, key)
 		}
 	}
+}
+
+func (c *cluster) spoilLogs(key string, regions ...pb.Region) {
+	for _, region := range regions {
+		for _, n := range c.nodes[region] {
+			c.spoilIn(n, logFolder, key, func([]byte) bool { return true })
+		}
+	}
+}
+
+func (c *cluster) spoilEverywhere(key string, regions ...pb.Region) {
+	c.Helper()
+	c.spoilStores(key, regions...)
+	c.spoilLogs(key, regions...)
 }
 
 // checkpoint waits until every replica has saved what it holds.
@@ -236,4 +260,58 @@ func TestAnEntryOfTheOutboxThatIsLostCostsOnlyItsRecord(t *testing.T) {
 	c.must(west, get("other", "k", written.Token))
 	equal(c, "the number of stranded writes", len(c.ledger(west)), 0)
 	c.eventually("no damage is left", c.undamaged)
+}
+
+// restartInTurn leaves nothing in the memory of a region's nodes.
+func (c *cluster) restartInTurn(region pb.Region) {
+	for _, n := range c.nodes[region] {
+		c.restartNode(region, n)
+		c.eventually("it is ready", n.core.Ready)
+	}
+}
+
+// The record and its entry of the outbox are damaged in all three stores, and West has never had them.
+func TestARecordThatOnlyTheRaftLogsHaveSurvives(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	for _, key := range stock {
+		c.must(east, put("acme", key, scrambled("new "+key), ""))
+	}
+	c.checkpoint()
+	c.spoilStores("new a", east)
+	c.spoilStores("new c", east)
+	c.restartInTurn(east)
+	c.eventually("no damage is left", c.undamaged)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.readsEverywhere(region, "a", scrambled("new a"))
+		c.readsEverywhere(region, "c", scrambled("new c"))
+	}
+}
+
+func TestARecordAndItsEntryOfTheOutboxMendEachOther(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	for _, key := range []string{"x", "y"} {
+		c.must(east, put("acme", key, scrambled(key), ""))
+	}
+	c.checkpoint()
+	for _, key := range []string{"x", "y"} {
+		c.spoilLogs(key, east)
+		for _, n := range c.nodes[east] {
+			// In an entry, the document follows its key, a tag and a length. x is damaged there, and y as a record.
+			if c.spoilIn(n, storeFolder, key, func(before []byte) bool { return bytes.HasSuffix(before, []byte(key+"\x12z")) == (key == "x") }) == 0 {
+				t.Fatalf("%s does not have %s", n.name, key)
+			}
+		}
+	}
+	c.restartInTurn(east)
+	c.eventually("no damage is left", c.undamaged)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.readsEverywhere(region, "x", scrambled("x"))
+		c.readsEverywhere(region, "y", scrambled("y"))
+	}
 }

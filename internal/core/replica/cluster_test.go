@@ -104,6 +104,7 @@ func (c *cluster) config(n *node) Config {
 	return Config{
 		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
+		Rebuild: valuesAmong,
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
 			return n.lists[g.ID()]

@@ -10,7 +10,7 @@ var errAbandoned = errors.New("the group has left its history behind")
 //
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
-// head says that the keys are abandoned.
+// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (rebuild.go).
 func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced(), false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.

@@ -37,6 +37,9 @@ type Config struct {
 	RemoteReplicas func(shard uint32) []machine.Peer
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
+	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.
+	// It returns nil for each that it cannot. See rebuild.go.
+	Rebuild func(id GroupID, keys keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte
 	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
 	Watermark []byte
 	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.

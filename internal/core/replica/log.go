@@ -170,6 +170,7 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 // erase removes the log from the disk. If the head is kept, no crash can lose it before its successor's is written.
 func (l *raftLog) erase(keepHead bool) {
 	l.head.CaughtUp = false
+	l.store.keepErased(l.id, slices.Concat(l.fragments, l.abandoned, []*fragment{{slots: l.slots}})...)
 	l.restartAt(position{})
 	if !keepHead {
 		l.store.writeMark(recordErase, l.id)

@@ -46,6 +46,8 @@ type logStore struct {
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
 
+	erased map[GroupID][]slot // see keepErased
+
 	spares []*segment // oldest first; only a sync touches them
 }
 

@@ -46,6 +46,25 @@ func combine(copies [][]byte, sum engine.Checksum) []byte {
 	return nil
 }
 
+// startBytes is enough for any value's header.
+const startBytes = 64
+
+// agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
+func agreedStart(copies [][]byte) (start []byte) {
+	for i, a := range copies {
+		for _, b := range copies[:i] {
+			n := 0
+			for n < min(len(a), startBytes) && a[n] == b[n] {
+				n++
+			}
+			if n > len(start) {
+				start = slices.Clone(a[:n])
+			}
+		}
+	}
+	return start
+}
+
 // mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
 const mostSplices = 6
 
@@ -86,6 +105,9 @@ var errMayHold = errors.New("it lacks a value that this replica may still be abl
 func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
 	if value := g.recall(key, sum); value != nil {
+		return value, nil
+	}
+	if value := in.rebuild([]*engine.Damage{damageOf(chunk.Damaged)})[0]; value != nil {
 		return value, nil
 	}
 	keys := &keyspace.Remains{Reader: g.keys}

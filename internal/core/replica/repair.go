@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 	"maps"
@@ -20,6 +21,7 @@ import (
 //   - A value is fetched by its key and its checksum, from the group's other replicas and then from the other
 //     region's. The store takes it only if it is byte for byte what was lost. So the source needs no trust, and no
 //     leader, quorum or order is involved: three replicas that are each damaged somewhere else mend one another.
+//     If no store has the value, it is put together from its remains (remains.go) and from the logs (rebuild.go).
 //   - Where that cannot help, because the others have overwritten the value or because the index is damaged in both
 //     its copies, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
@@ -34,6 +36,8 @@ const (
 	repairWait   = 2 * time.Second
 	// longestRepairPause is reached by doubling, while rounds of asking bring nothing.
 	longestRepairPause = 4 * second
+	// longestSearchPause is reached in the same way, between searches of the logs.
+	longestSearchPause = 60 * second
 	// replaceAfter is how long a replica that can still apply waits for values before it takes a snapshot.
 	replaceAfter = 30 * second
 	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails
@@ -53,11 +57,13 @@ type repair struct {
 	after      []byte // the last key asked for, since a round may not cover all
 	at, pause  ticks  // of the next round
 	stuckSince ticks
+	searchAt   ticks // when the logs are next searched for values that are known to be lost
 }
 
 type lostValue struct {
 	*engine.Damage
 	writtenOffAt ticks
+	start        []byte // see LostStart
 }
 
 // repairRound asks one replica after another for some damaged values, until it has them all.
@@ -71,6 +77,8 @@ type repairRound struct {
 	local        []string
 	remote       []machine.Peer
 	replies      map[string]*replicapb.RepairReply // from this region
+	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
+	searching bool
 }
 
 // HasLostValues reports whether every replica within reach has been asked in vain for some value.
@@ -83,6 +91,9 @@ func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
 	}
 	return nil, false
 }
+
+// LostStart returns the first few bytes of such a value, as far as two replicas' remains of it agree. No checksum vouches for them.
+func (g *Group) LostStart(key []byte) []byte { return g.repair.lost[string(key)].start }
 
 // LostValues lists them in order.
 func (g *Group) LostValues() (lost []*engine.Damage) {
@@ -122,6 +133,7 @@ func (g *Group) tendRepair() {
 		*r = repair{}
 		if g.status.Ready {
 			g.log.abandoned = nil
+			delete(h.logs.erased, g.id)
 		}
 		return
 	}
@@ -129,17 +141,27 @@ func (g *Group) tendRepair() {
 	if needed := engine.DamagedValue(g.held); needed != nil && !slices.ContainsFunc(round.damage, sameKey(needed)) {
 		round.damage = append(round.damage, needed)
 	}
-	round.values, round.local = make([][]byte, len(round.damage)), union(g.fellows(), g.leavers())
-	if h.config.RemoteReplicas != nil && g.id != DirectoryGroup {
-		round.remote = h.config.RemoteReplicas(uint32(g.id))
-	}
+	round.values = make([][]byte, len(round.damage))
 	round.remains, round.voidAt = make([][][]byte, len(round.damage)), g.nextEntry()
 	round.localRemains, r.busy = make([]int, len(round.damage)), true
+	round.askAll()
+}
+
+func (round *repairRound) askAll() {
+	g := round.group
+	round.local, round.remote = union(g.fellows(), g.leavers()), nil
+	if remote := g.host.config.RemoteReplicas; remote != nil && g.id != DirectoryGroup {
+		round.remote = remote(uint32(g.id))
+	}
 	round.ask()
 }
 
 func wanted(d *engine.Damage) *replicapb.Wanted {
-	return &replicapb.Wanted{Key: d.Key, Size: d.Checksum.Size, Crc: d.Checksum.CRC}
+	return &replicapb.Wanted{Key: d.Key, Size: d.Checksum.Size, Crc: d.Checksum.CRC, Remains: d.Remains}
+}
+
+func damageOf(w *replicapb.Wanted) *engine.Damage {
+	return &engine.Damage{Key: w.Key, Checksum: checksumOf(w), Remains: w.Remains}
 }
 
 func checksumOf(w *replicapb.Wanted) engine.Checksum {
@@ -174,35 +196,49 @@ func (r *repair) next(known []*engine.Damage) (some []*engine.Damage) {
 	return some
 }
 
-func (round *repairRound) ask() {
-	h, request := round.group.host, &replicapb.RepairRequest{Group: uint32(round.group.id)}
-	var missing []int
+// missing returns the places of the values that the round has yet to find, and their damage with its latest remains.
+func (round *repairRound) missing() (places []int, damage []*engine.Damage) {
 	for i, d := range round.damage {
 		if d.Key != nil && round.values[i] == nil {
-			missing = append(missing, i)
-			request.Values = append(request.Values, wanted(d))
+			d = &engine.Damage{Key: d.Key, Checksum: d.Checksum}
+			if remains := round.remains[i]; round.searching && len(remains) > 0 {
+				d.Remains = remains[len(remains)-1]
+			}
+			places, damage = append(places, i), append(damage, d)
 		}
+	}
+	return places, damage
+}
+
+func (round *repairRound) ask() {
+	h, request := round.group.host, &replicapb.RepairRequest{Group: uint32(round.group.id), Search: round.searching}
+	missing, damage := round.missing()
+	for _, d := range damage {
+		request.Values = append(request.Values, wanted(d))
 	}
 	var to machine.Peer
 	var node string
 	switch round.local = slices.DeleteFunc(round.local, func(node string) bool { return !h.want(node).up() }); {
-	case len(round.local) > 0: // each is asked, if only whether its snapshot would help
+	case len(round.local) > 0 && (len(missing) > 0 || !round.searching): // each is asked, if only whether its snapshot would help
 		node, round.local = round.local[0], round.local[1:]
 		to = h.peer(node).address
 	case len(round.remote) > 0 && len(missing) > 0:
 		to, round.remote = round.remote[0], round.remote[1:]
+	case len(missing) > 0 && !round.searching:
+		round.search()
+		return
 	default:
 		round.save()
 		return
 	}
-	if at := round.voidAt; node != "" && at != (position{}) {
+	if at := round.voidAt; node != "" && at != (position{}) && !round.searching {
 		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.voidable().encode(), at.term, at.index
 	}
 	h.repairs.Ask(to, request, h.m.Now().Add(repairWait), func(reply *replicapb.RepairReply) {
 		if h.closed {
 			return
 		}
-		if reply != nil && node != "" {
+		if reply != nil && node != "" && !round.searching {
 			round.replies[node] = reply
 		}
 		for i, value := range reply.GetValues()[:min(len(reply.GetValues()), len(missing))] {
@@ -219,6 +255,40 @@ func (round *repairRound) ask() {
 	})
 }
 
+// search combines the remains of the values that no store has. It then has this replica and all others search their logs.
+func (round *repairRound) search() {
+	g, r := round.group, &round.group.repair
+	_, damage := round.missing()
+	isNew := func(d *engine.Damage) bool { return r.lost[string(d.Key)].Damage == nil }
+	var rebuild func([]*engine.Damage) [][]byte
+	if now := g.host.now; now >= r.searchAt || slices.ContainsFunc(damage, isNew) {
+		rebuild, r.searchAt = g.rebuilder(), now+min((now-cmp.Or(r.stuckSince, now))/2, longestSearchPause)
+	}
+	round.searching = true
+	g.host.offLoop(func() error {
+		missing, _ := round.missing()
+		for _, i := range missing {
+			d := round.damage[i]
+			if own := g.remains(d.Key, d.Checksum); own != nil {
+				round.remains[i] = append(round.remains[i], own)
+			}
+			round.values[i] = combine(round.remains[i], d.Checksum)
+		}
+		if missing, damage := round.missing(); rebuild != nil {
+			for i, value := range rebuild(damage) {
+				round.values[missing[i]] = value
+			}
+		}
+		return nil
+	}, func(error) {
+		if rebuild != nil {
+			round.askAll()
+		} else {
+			round.save()
+		}
+	})
+}
+
 func (round *repairRound) save() {
 	g := round.group
 	var left []*engine.Damage
@@ -231,14 +301,6 @@ func (round *repairRound) save() {
 			}
 			left = g.keys.Damage()
 		}()
-		for i, d := range round.damage {
-			if round.values[i] == nil && len(round.remains[i]) > 0 {
-				if own := g.remains(d.Key, d.Checksum); own != nil {
-					round.remains[i] = append(round.remains[i], own)
-				}
-				round.values[i] = combine(round.remains[i], d.Checksum)
-			}
-		}
 		return g.keys.Repair(round.damage, round.values)
 	}, func(err error) {
 		switch g.repair.busy = false; {
@@ -267,7 +329,10 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		}
 		was, known := r.lost[string(d.Key)]
 		if known = known && was.Checksum == d.Checksum; !known {
-			was = lostValue{d, h.now + writeOffAfter}
+			was = lostValue{Damage: d, writtenOffAt: h.now + writeOffAfter}
+		}
+		if i >= 0 {
+			was.start = agreedStart(round.remains[i])
 		}
 		if i >= 0 && round.localRemains[i] >= len(g.fellows()) && errors.Is(d, engine.ErrChecksum) {
 			was.writtenOffAt = 0
@@ -323,6 +388,10 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 	g := h.groups[GroupID(request.Group)]
 	if g == nil || h.closed {
 		answer(&replicapb.RepairReply{})
+		return
+	}
+	if request.Search {
+		g.answerSearch(request, answer)
 		return
 	}
 	reply := &replicapb.RepairReply{AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,6 +48,19 @@ func (n *node) spoil(folder, text string) (found bool) {
 		})
 	}
 	return found
+}
+
+// valuesAmong is a list's Config.Rebuild: its values are its proposals.
+func valuesAmong(_ GroupID, _ keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
+	values := make([][]byte, len(damage))
+	for proposal := range proposals {
+		for i, d := range damage {
+			if engine.ChecksumOf(proposal) == d.Checksum {
+				values[i] = proposal
+			}
+		}
+	}
+	return values
 }
 
 // checkpoint has every replica save all that it has applied.
@@ -330,6 +344,56 @@ func TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced(t *testing.T) {
 	c.mended()
 }
 
+// The value is in no checkpoint of c's, and the others have trimmed its entry. So only the log that c gives up has it.
+func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		c := stored(t, 1)
+		last := c.node("c")
+		for c.write(1); len(c.history[0][len(c.history[0])-1]) < 100; {
+			c.write(1)
+		}
+		c.settle()
+		c.isolate(last)
+		place := len(c.history[0]) - 1
+		last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+		c.write(300)
+		for _, n := range c.nodes[:2] {
+			c.spoilValue(n, storeFolder, 0, place)
+			n.spoil(logFolder, c.history[0][place])
+		}
+		if restart {
+			c.kill(last)
+			c.start(last)
+		}
+		c.heal()
+		c.mended()
+	}
+}
+
+func TestAValueThatIsDamagedInEveryStoreComesFromTheLog(t *testing.T) {
+	c := stored(t, 1)
+	for _, n := range c.nodes {
+		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
+	}
+	c.mended()
+}
+
+// The others are slow to say that they lack the value, and meanwhile there are writes enough to trim the log several times.
+func TestALogIsKeptUntilItHasBeenSearched(t *testing.T) {
+	c := stored(t, 1)
+	a, place := c.node("a"), slices.Max(c.large(0))
+	c.spoilValue(a, storeFolder, 0, place)
+	for _, n := range c.nodes[1:] {
+		n.host.m.Handle(machine.TopicRepair, func(machine.Sender, []byte) {})
+	}
+	read := func() bool { _, err := a.lists[0].group.keys.Get(a.lists[0].key(place)); return err == nil }
+	if read() {
+		t.Fatal("the value is not damaged")
+	}
+	c.write(60)
+	c.await("the value", 10*time.Second, read)
+}
+
 func TestRandomDamage(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -351,10 +415,39 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 	large := s.large(id)
 	large = large[max(0, len(large)-ofTheLast):]
 	for range min(count, len(large)) {
-		if place := large[s.Rand.IntN(len(large))]; n.name != s.placements[id][place%3] && (folder == storeFolder || s.soleInLog(id, place)) {
-			n.spoil(folder, s.history[id][place])
+		place := large[s.Rand.IntN(len(large))]
+		value, spared := s.history[id][place], s.node(s.placements[id][place%3])
+		switch {
+		case n == spared:
+		case n.name != s.placements[id][(place+1)%3] || spared.holds(value):
+			if folder == storeFolder || s.soleInLog(id, place) {
+				n.spoil(folder, value)
+			}
+		case folder == storeFolder && n.logs(id, value):
+			// The spared node is behind and has never had the value, so this log may have the last sound copy. A log is trimmed in
+			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads it now.
+			n.spoil(folder, value)
+			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
 		}
 	}
+}
+
+// holds reports whether a node's disk has a value, if only in an entry that is not applied or was erased.
+func (n *node) holds(value string) bool {
+	disk := n.copyOfDisk()
+	return slices.ContainsFunc([]string{storeFolder, logFolder}, func(folder string) bool {
+		names, _ := disk.List("/data/" + folder)
+		return slices.ContainsFunc(names, func(name string) bool {
+			data, _ := disk.UnsafeGetFileDataBuffer("/data/" + folder + "/" + name)
+			return bytes.Contains(data, []byte(value))
+		})
+	})
+}
+
+// logs reports whether a node is up, and has a value in its log and has not begun to trim that.
+func (n *node) logs(id GroupID, value string) bool {
+	return n.lists[id] != nil && !n.host.retiring &&
+		slices.ContainsFunc(slices.Collect(n.lists[id].group.proposals()), func(p []byte) bool { return string(p) == value })
 }
 
 // soleInLog reports whether this is the first time that an entry near a value is damaged. An entry may hold several

@@ -38,6 +38,8 @@ type replayed struct {
 	state *replicapb.Applied // from the last head that had it
 	// fragments are oldest first. There is only one unless the log has a gap.
 	fragments []*fragment
+	// cleared are those that the last recordClear dropped.
+	cleared []*fragment
 	// gaps is how many the replay had passed when the last fragment began.
 	gaps int
 	// commit is from the last head before any gap. A later head may speak of entries that were lost in the gap, and
@@ -55,7 +57,7 @@ type segmentStart struct {
 // a write that nobody was told of, or else make this an old disk, which the other voters make up for. Any others
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random()}
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), erased: map[GroupID][]slot{}}
 	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}}
 	if err := r.readSegments(); err != nil {
 		return nil, nil, errors.Join(err, s.close())
@@ -232,6 +234,9 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	case recordStart:
 		return !d.bad
 	case recordErase:
+		if p := r.groups[id]; p != nil {
+			r.store.keepErased(id, p.cleared...)
+		}
 		delete(r.groups, id)
 		return !d.bad
 	}
@@ -256,7 +261,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 			}
 		}
 	case recordClear:
-		p.fragments, p.commit = nil, 0
+		p.cleared, p.fragments, p.commit = p.fragments, nil, 0
 	default:
 		return false
 	}

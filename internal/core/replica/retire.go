@@ -97,6 +97,9 @@ func (s *logStore) retire(through uint32) {
 	n := through + 1 - s.segments[0].number
 	s.retired = append(s.retired, s.segments[:n]...)
 	s.segments = s.segments[n:]
+	for id, slots := range s.erased {
+		s.erased[id] = slices.DeleteFunc(slots, func(s slot) bool { return s.at.segment <= through })
+	}
 }
 
 // needsOldEntries reports whether damage has stopped a checkpoint, and the replica has yet to read back the entries that

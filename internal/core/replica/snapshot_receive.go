@@ -25,6 +25,8 @@ type incoming struct {
 	// replacesNothing says that the replica was empty when the transfer began.
 	replacesNothing bool
 	writing         bool // off the loop
+	// rebuild is for the damaged value of the chunk that is being written.
+	rebuild func([]*engine.Damage) [][]byte
 }
 
 func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
@@ -117,7 +119,9 @@ func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
 
 func (g *Group) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 	h, from, id := g.host, in.from, in.id
-	in.writing = true
+	if in.writing = true; chunk.Damaged != nil {
+		in.rebuild = g.rebuilder()
+	}
 	h.offLoop(func() error { return in.write(g, chunk) }, func(err error) {
 		in.writing = false
 		switch {

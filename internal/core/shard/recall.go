@@ -22,15 +22,18 @@ func Recall(id replica.GroupID, store keyspace.Reader, key []byte, size int) ite
 			return
 		}
 		portable := first.portable(key)
-		isRun := len(portable) == 1+8 && slices.Contains([]table{tableEastLog, tableWestLog, tableUndo}, table(portable[0]))
 		for _, bank := range []keys{first, first.otherBank()} {
 			src := &source{keys: bank, from: store}
-			if isRun && !yield(src.rebuildRun(bank.start(table(portable[0]), 0), offsetOf(key), size)) ||
-				!isRun && !yield(src.get(bank.local(portable))) {
+			if isRun(portable) && !yield(src.rebuildRun(bank.start(table(portable[0]), 0), offsetOf(key), size)) ||
+				!isRun(portable) && !yield(src.get(bank.local(portable))) {
 				return
 			}
 		}
 	}
+}
+
+func isRun(portable []byte) bool {
+	return len(portable) == 1+8 && slices.Contains([]table{tableEastLog, tableWestLog, tableUndo}, table(portable[0]))
 }
 
 // rebuildRun returns a run of a series' items that ends at an offset and has at least so many bytes, or nil.

@@ -1329,9 +1329,11 @@ type RepairRequest struct {
 	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Values []*Wanted              `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	// From a leader that is held: the proposal that it would make void, and with which entry.
-	Voidable      *ProposalID `protobuf:"bytes,3,opt,name=voidable,proto3" json:"voidable,omitempty"`
-	VoidTerm      uint64      `protobuf:"varint,4,opt,name=void_term,json=voidTerm,proto3" json:"void_term,omitempty"`
-	VoidIndex     uint64      `protobuf:"varint,5,opt,name=void_index,json=voidIndex,proto3" json:"void_index,omitempty"`
+	Voidable  *ProposalID `protobuf:"bytes,3,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	VoidTerm  uint64      `protobuf:"varint,4,opt,name=void_term,json=voidTerm,proto3" json:"void_term,omitempty"`
+	VoidIndex uint64      `protobuf:"varint,5,opt,name=void_index,json=voidIndex,proto3" json:"void_index,omitempty"`
+	// No store had these values, so the receiver is to search its log.
+	Search        bool `protobuf:"varint,6,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1403,13 @@ func (x *RepairRequest) GetVoidIndex() uint64 {
 	return 0
 }
 
+func (x *RepairRequest) GetSearch() bool {
+	if x != nil {
+		return x.Search
+	}
+	return false
+}
+
 // ProposalID names a proposal by the index of its entry and its place in that.
 type ProposalID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1456,10 +1465,12 @@ func (x *ProposalID) GetPlace() uint64 {
 
 // Wanted names a value by its key and its checksum.
 type Wanted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Crc           uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Crc   uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	// What is left of it, where the receiver is to search its log.
+	Remains       []byte `protobuf:"bytes,4,opt,name=remains,proto3" json:"remains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1524,13 @@ func (x *Wanted) GetCrc() uint32 {
 		return x.Crc
 	}
 	return 0
+}
+
+func (x *Wanted) GetRemains() []byte {
+	if x != nil {
+		return x.Remains
+	}
+	return nil
 }
 
 // RepairReply also says whether the sender's snapshot would help, where its values do not.
@@ -1874,22 +1892,24 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"\xcd\x01\n" +
+	"\x04DONE\x10\x02\"\xe5\x01\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.homeport.replica.WantedR\x06values\x128\n" +
 	"\bvoidable\x18\x03 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x1b\n" +
 	"\tvoid_term\x18\x04 \x01(\x04R\bvoidTerm\x12\x1d\n" +
 	"\n" +
-	"void_index\x18\x05 \x01(\x04R\tvoidIndex\"8\n" +
+	"void_index\x18\x05 \x01(\x04R\tvoidIndex\x12\x16\n" +
+	"\x06search\x18\x06 \x01(\bR\x06search\"8\n" +
 	"\n" +
 	"ProposalID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05place\x18\x02 \x01(\x04R\x05place\"@\n" +
+	"\x05place\x18\x02 \x01(\x04R\x05place\"Z\n" +
 	"\x06Wanted\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xed\x01\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\x12\x18\n" +
+	"\aremains\x18\x04 \x01(\fR\aremains\"\xed\x01\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +

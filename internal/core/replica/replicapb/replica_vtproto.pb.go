@@ -432,6 +432,7 @@ func (m *RepairRequest) CloneVT() *RepairRequest {
 	r.Voidable = m.Voidable.CloneVT()
 	r.VoidTerm = m.VoidTerm
 	r.VoidIndex = m.VoidIndex
+	r.Search = m.Search
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Wanted, len(rhs))
 		for k, v := range rhs {
@@ -479,6 +480,11 @@ func (m *Wanted) CloneVT() *Wanted {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
+	}
+	if rhs := m.Remains; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Remains = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1820,6 +1826,16 @@ func (m *RepairRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Search {
+		i--
+		if m.Search {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.VoidIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidIndex))
 		i--
@@ -1932,6 +1948,13 @@ func (m *Wanted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Remains) > 0 {
+		i -= len(m.Remains)
+		copy(dAtA[i:], m.Remains)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Remains)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Crc != 0 {
 		i -= 4
@@ -2664,6 +2687,9 @@ func (m *RepairRequest) SizeVT() (n int) {
 	if m.VoidIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoidIndex))
 	}
+	if m.Search {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2699,6 +2725,10 @@ func (m *Wanted) SizeVT() (n int) {
 	}
 	if m.Crc != 0 {
 		n += 5
+	}
+	l = len(m.Remains)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5816,6 +5846,26 @@ func (m *RepairRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Search", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Search = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6019,6 +6069,40 @@ func (m *Wanted) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Crc = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remains", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Remains = append(m.Remains[:0], dAtA[iNdEx:postIndex]...)
+			if m.Remains == nil {
+				m.Remains = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// A value that no store has may still be in a log. Say that two replicas have saved a record and both are damaged in it,
+// while the third has only the entry and cannot apply that. So when asking for a value has failed, the asker sends what is
+// left of it, and every replica searches its log for the rest (Config.Rebuild). That reads the whole log, so it comes last.
+//
+// The search takes in entries that are uncommitted, or beyond a gap, or of a log that was erased. They need not be of
+// the group's history, since the checksum says whether the result is the value.
+
+// rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
+// That function blocks, and may be called once.
+func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
+	rebuild, proposals := g.host.config.Rebuild, g.proposals()
+	return func(damage []*engine.Damage) [][]byte {
+		if rebuild == nil || g.id == DirectoryGroup || len(damage) == 0 {
+			return make([][]byte, len(damage))
+		}
+		return rebuild(g.id, g.keys, damage, proposals)
+	}
+}
+
+func (g *Group) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
+	var damage []*engine.Damage
+	for _, w := range request.Values {
+		damage = append(damage, damageOf(w))
+	}
+	reply, rebuild := &replicapb.RepairReply{}, g.rebuilder()
+	g.host.offLoop(func() error { reply.Values = rebuild(damage); return nil }, func(error) { answer(reply) })
+}
+
+// proposals returns all that this node's log has of the group now. Ranging over it blocks, and skips what cannot be read.
+func (g *Group) proposals() iter.Seq[[]byte] {
+	l, reader := g.log, g.host.logs.reader()
+	onDisk := slices.Concat(g.host.logs.erased[g.id], l.slots[:len(l.slots)-len(l.recent)])
+	inMemory := slices.Clone(l.recent)
+	for _, f := range slices.Concat(l.fragments, l.abandoned) {
+		inMemory = append(inMemory, f.entries...)
+	}
+	return func(yield func([]byte) bool) {
+		defer func() { _ = reader.close() }()
+		for _, e := range inMemory {
+			if !yieldProposals(e, yield) {
+				return
+			}
+		}
+		for _, s := range onDisk {
+			if s.at.segment >= reader.segments[0].number && !yieldProposals(reader.openAndRead(s.at), yield) {
+				return
+			}
+		}
+	}
+}
+
+func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
+	if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
+		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
+			if !yield(d.bytes()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayNeedItsLog reports whether the replica knows of damage for which the logs have yet to be searched.
+func (g *Group) mayNeedItsLog() bool {
+	r := &g.repair
+	return !g.erasing && !g.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(g.keys.Damage()) > 0)
+}
+
+// keepErased remembers where the entries of a log lie that is about to be erased. Their segments are spared, as they are
+// for a follower, until the replica's successor is ready and has no damage.
+func (s *logStore) keepErased(id GroupID, fragments ...*fragment) {
+	for _, f := range fragments {
+		s.erased[id] = append(s.erased[id], f.slots...)
+	}
+}
+
+// oldestErased returns the oldest segment after another in which an erased log of the group has entries.
+func (s *logStore) oldestErased(id GroupID, after uint32) (oldest uint32, found bool) {
+	for _, slot := range s.erased[id] {
+		if n := slot.at.segment; n > after && (!found || n < oldest) {
+			oldest, found = n, true
+		}
+	}
+	return oldest, found
+}

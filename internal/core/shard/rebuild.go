@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A document is packed once, and the same bytes then lie in many values: the Raft proposal, the record, a run of the log,
+// perhaps a run of the undo or an item of the ledger. Each value has its own checksum, so one may be damaged on every
+// replica while another has the document whole. What is left of the damaged one says which documents it had, and where.
+
+// Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
+// where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
+func Rebuild(id replica.GroupID, store keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
+	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: store, bySize: map[int][]*documentSite{}}
+	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
+	for i, d := range damage {
+		values[i], r.sites = bytes.Clone(d.Remains), nil
+		r.findSites(d.Key, values[i])
+		sites[i] = r.sites
+	}
+	if len(r.bySize) > 0 {
+		for proposal := range proposals {
+			r.offerProposal(proposal)
+		}
+	}
+	for i, d := range damage {
+		if !restore(values[i], sites[i], d.Checksum) {
+			values[i] = nil
+		}
+	}
+	return values
+}
+
+// documentSite is where a damaged value has a document.
+type documentSite struct {
+	// tenant and key are empty if the value does not name the record.
+	tenant, key string
+	packed      []byte // part of the value
+	// nearest is the sound document that differs from it in the fewest bits.
+	nearest  []byte
+	distance int
+}
+
+type rebuilding struct {
+	keys
+	store  keyspace.Reader
+	sites  []*documentSite // of the value that is being taken apart
+	bySize map[int][]*documentSite
+}
+
+// findSites takes a damaged value apart as far as it can, and offers each site what the store has for it.
+func (r *rebuilding) findSites(key, value []byte) {
+	if len(key) <= len(r.prefix) {
+		return
+	}
+	switch portable := r.portable(key); {
+	case table(portable[0]) == tableRecords:
+		tenant, name, _ := bytes.Cut(portable[1:], []byte{0})
+		r.addRecord(string(tenant), string(name), value)
+	case table(portable[0]) == tableLedger:
+		if item := (&shardpb.Item{}); item.UnmarshalVTUnsafe(value) == nil {
+			r.addEntry(item.Write)
+		}
+	case isRun(portable):
+		for _, item := range parseRun(offsetOf(key), value).items {
+			if undo := (&shardpb.Undo{}); table(portable[0]) == tableUndo && undo.UnmarshalVTUnsafe(item) == nil {
+				r.addUndo(undo)
+			} else {
+				r.addEntry(looseEntry(item))
+			}
+		}
+	}
+}
+
+// looseEntry decodes as much as it can. The result shares the bytes.
+func looseEntry(raw []byte) *shardpb.Entry {
+	e := &shardpb.Entry{}
+	_ = e.UnmarshalVTUnsafe(raw) // the checksum judges whatever comes of it
+	return e
+}
+
+func (r *rebuilding) addRecord(tenant, key string, stored []byte) {
+	record := parseRecord(stored)
+	if r.add(tenant, key, record.packed) && record.origin.Valid() {
+		for _, src := range r.banks() {
+			r.offerEntry(looseEntry(src.itemAt(&cursor{series: src.log(record.origin)}, record.offset)))
+		}
+	}
+}
+
+func (r *rebuilding) addEntry(e *shardpb.Entry) {
+	for _, op := range e.GetOps() {
+		if r.add(e.Tenant, op.Key, op.Value) {
+			for _, src := range r.banks() {
+				r.offer(e.Tenant, op.Key, parseRecord(src.get(src.record(e.Tenant, op.Key))).packed)
+			}
+		}
+	}
+	r.addUndo(e.GetUndo())
+}
+
+func (r *rebuilding) addUndo(undo *shardpb.Undo) {
+	for _, stored := range undo.GetBefore() {
+		r.addRecord("", "", stored)
+	}
+}
+
+func (r *rebuilding) add(tenant, key string, packed []byte) bool {
+	if len(packed) == 0 {
+		return false
+	}
+	site := &documentSite{tenant: tenant, key: key, packed: packed, distance: math.MaxInt}
+	r.sites, r.bySize[len(packed)] = append(r.sites, site), append(r.bySize[len(packed)], site)
+	return true
+}
+
+func (r *rebuilding) banks() []*source {
+	return []*source{{keys: r.keys, from: r.store}, {keys: r.otherBank(), from: r.store}}
+}
+
+func (r *rebuilding) offerProposal(proposal []byte) {
+	var command shardpb.Command
+	if command.UnmarshalVTUnsafe(proposal) != nil {
+		return
+	}
+	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
+	for _, raw := range command.GetBatch().GetEntries() {
+		r.offerEntry(looseEntry(raw))
+	}
+	for _, e := range command.GetSalvage().GetEntries() {
+		r.offerEntry(e)
+	}
+}
+
+func (r *rebuilding) offerEntry(e *shardpb.Entry) { r.offerOps(e.Tenant, e.Ops) }
+
+func (r *rebuilding) offerOps(tenant string, ops []*pb.Op) {
+	for _, op := range ops {
+		r.offer(tenant, op.Key, op.Value)
+	}
+}
+
+func (r *rebuilding) offer(tenant, key string, packed []byte) {
+	for _, site := range r.bySize[len(packed)] {
+		if site.tenant != "" && (site.tenant != tenant || site.key != key) {
+			continue
+		}
+		distance := 0
+		for i := 0; i < len(packed) && distance < site.distance; i++ {
+			distance += bits.OnesCount8(packed[i] ^ site.packed[i])
+		}
+		if distance < site.distance {
+			site.nearest, site.distance = bytes.Clone(packed), distance
+		}
+	}
+}
+
+// restore writes documents into a value's sites until it has a checksum, and reports whether it does.
+//
+// A site may be sound, and have been offered only another version of its record. That is as a rule further from it than a
+// damaged document is from its original. So the nearest go first. Each is also tried alone, for damage that hit many bits.
+func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
+	sites = slices.DeleteFunc(sites, func(s *documentSite) bool { return s.nearest == nil || s.distance == 0 })
+	slices.SortStableFunc(sites, func(a, b *documentSite) int { return cmp.Compare(a.distance, b.distance) })
+	for _, s := range sites {
+		was := bytes.Clone(s.packed)
+		if copy(s.packed, s.nearest); engine.ChecksumOf(value) == sum {
+			return true
+		}
+		copy(s.packed, was)
+	}
+	for _, s := range sites {
+		if copy(s.packed, s.nearest); engine.ChecksumOf(value) == sum {
+			return true
+		}
+	}
+	return false
+}
