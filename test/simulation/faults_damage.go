@@ -23,6 +23,8 @@ const (
 	logDir   = dataDir + "/copies/log"
 	// damagedMemoryBytes is so small that checkpoints come many times a second, and most records are in the store.
 	damagedMemoryBytes = 96 << 10
+	// mostFlips is how many records one fault may damage on a node.
+	mostFlips = 40
 )
 
 var damageKinds = []faultKind{
@@ -37,8 +39,6 @@ var damageKinds = []faultKind{
 type harm struct {
 	// records has the nodes on which each record was damaged, by its padding's tag.
 	records map[string][]*process
-	// flipped is what became of the latest of those tags.
-	flipped [][]byte
 	// entries are the bodies of the records that were damaged in some node's log.
 	entries map[string]bool
 	// ruined is the one node on which anything may be damaged. Then no record is damaged on any other.
@@ -95,37 +95,26 @@ func (f *fault) spoil(p *process, path string, damage func(data []byte)) {
 	}
 }
 
-// damageRecords flips a bit in a few records on every node, wherever its store has them. Each is one that three
-// stores have, and is hit on two at most. A run of a log holds many records, and a dozen flips in it might leave
-// nothing that its checksum could vouch for. So no more are made until the last have left the disks.
+// damageRecords flips a bit in many records on every node, wherever its store has them, and whether or not earlier damage
+// has been found yet. No record is hit on more than two nodes of a region, though those may be the only ones that have saved it.
 func (f *fault) damageRecords() {
 	h := f.mayHarm()
 	if h == nil || h.ruined != nil {
 		return
 	}
-	tags, holders := map[*process][]string{}, map[string]int{}
-	for _, p := range f.nodes[f.region] {
-		for _, path := range p.files(storeDir) {
-			if slices.ContainsFunc(h.flipped, func(text []byte) bool { return bytes.Contains(p.contents(path), text) }) {
-				return
-			}
-			tags[p] = append(tags[p], market.PaddingTag.FindAllString(string(p.contents(path)), -1)...)
-		}
-		slices.Sort(tags[p])
-		tags[p] = slices.Compact(tags[p])
-		for _, tag := range tags[p] {
-			holders[tag]++
-		}
-	}
 	f.note(f.kind, f.region.Name())
-	h.flipped = nil
 	for _, p := range f.nodes[f.region] {
-		for range min(len(tags[p]), 3) {
-			if tag := pick(f.rand, tags[p]...); holders[tag] >= 3 && len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
+		var tags []string
+		for _, path := range p.files(storeDir) {
+			tags = append(tags, market.PaddingTag.FindAllString(string(p.contents(path)), -1)...)
+		}
+		slices.Sort(tags)
+		tags = slices.Compact(tags)
+		for range min(len(tags), mostFlips) {
+			if tag := pick(f.rand, tags...); len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
 				h.records[tag] = append(h.records[tag], p)
 				flipped := []byte(tag)
 				flipped[len(h.records[tag])] ^= 0x80
-				h.flipped = append(h.flipped, flipped)
 				f.replace(p, []byte(tag), flipped)
 			}
 		}
