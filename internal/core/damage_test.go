@@ -315,3 +315,36 @@ func TestARecordAndItsEntryOfTheOutboxMendEachOther(t *testing.T) {
 		c.readsEverywhere(region, "y", scrambled("y"))
 	}
 }
+
+// What East's write overwrote is lost in both regions, since West has overwritten it too.
+func TestARejoinWhoseUndoIsLostBecomesAReseed(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	for _, key := range stock {
+		c.must(east, put("acme", key, `"stranded"`, ""))
+	}
+	c.checkpoint()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", `"newer"`, ""))
+	c.checkpoint()
+	c.spoilEverywhere("a", east)
+	c.spoilLogs("a", west)
+	c.heal()
+	c.start(east)
+	c.converge()
+	c.readsEverywhere(east, "a", `"newer"`)
+	c.readsEverywhere(east, "b", scrambled("b"))
+	equal(c, "the number of stranded writes", len(c.ledger(west)), len(stock))
+	c.eventually("no damage is left", c.undamaged)
+}
+
+func TestReplacingALostRecordLeavesItsTenantsSizeRight(t *testing.T) {
+	c := stocked(t)
+	size := uint64(len("a") + len(scrambled("a")))
+	c.spoilEverywhere("a", east, west)
+	c.spoilEverywhere("b", east, west)
+	c.insist(east, put("acme", "a", "1", ""), "")
+	c.insist(east, put("acme", "b", "", ""), "")
+	c.holds("acme", 4, 3*size+2, 0)
+}

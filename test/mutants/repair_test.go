@@ -48,6 +48,26 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
 	},
 	{
+		"repair: forget the entries of a log that is erased",
+		[]edit{{"replica/rebuild.go", "s.erased[id] = append(s.erased[id], f.slots...)", "_ = f"}},
+		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
+	},
+	{
+		"repair: trim a log that has yet to be searched",
+		[]edit{{"replica/retain.go", "g.mayNeedItsLog())", "false)"}},
+		catcher{"internal/core/replica", "TestALogIsKeptUntilItHasBeenSearched"},
+	},
+	{
+		"repair: leave the Raft logs out of the search for a document",
+		[]edit{{"shard/rebuild.go", "r.offerProposal(proposal)", "_ = proposal"}},
+		catcher{"internal/core", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},
+	},
+	{
+		"repair: take over with records that are half undone",
+		[]edit{{"ownership/account.go", "return stranding != nil", "return stranding != nil && false"}},
+		catcher{"internal/core/shard", "TestAShardThatGaveUpItsUndoNeverTakesOver"},
+	},
+	{
 		"repair: undo a write over a lost record",
 		[]edit{{"ownership/meet.go", ", a.IrreversibleAt)", ")"}},
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},

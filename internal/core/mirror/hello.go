@@ -52,10 +52,10 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	}
 	s.marks.receive(sent.decode(h.Delivered))
 	s.hearLosses(h, sent)
-	if a.Meet(twin, h.Echo == a.Incarnation) != ownership.CarryOn && !s.meeting {
+	meet := &shardpb.Meet{Twin: twin, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
+	if shard.Judge(a, meet) != ownership.CarryOn && !s.meeting {
 		s.meeting = true
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: h.Echo}}},
-			func(shard.Result) { s.meeting = false })
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: meet}}, func(shard.Result) { s.meeting = false })
 	}
 	met := s.agreed
 	s.hearInbox(twin.Term, twin.Readable(), twin.Inbox.Head().Incarnation, twin.Inbox.End)

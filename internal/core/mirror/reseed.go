@@ -93,7 +93,8 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 	}
 	var salvage *shardpb.Salvage
 	var ok bool
-	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first) }, func() {
+	undoLost := s.shard.UndoLost()
+	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, undoLost) }, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
 			return

@@ -67,6 +67,8 @@ func (s *stream) tend(standing lease.Standing) {
 	notDeposed := s.mirror.lease.Holds(standing.Term) || standing.Witness == "none" && standing.Deposed != a.Region
 	resumes := a.Proved && twinSilent && notDeposed
 	switch {
+	case a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost():
+		// The step would fail on every replica. The twin's next hello turns the rejoin into a re-seed.
 	case a.Phase == ownership.Phase_PHASE_UNDOING:
 		s.step(shard.UndoStep)
 	case a.Waiting && (alone || resumes) && a.Phase == ownership.Phase_PHASE_SOUND:

@@ -38,11 +38,23 @@ func (a *Account) Writable() bool { return a.Readable() && !a.Halted && !a.Catch
 // MayTakeOver reports whether its records will do for its region's takeover. They will not once a
 // re-seed has begun: the ruler may have filed their last writes, and replayed them.
 func (a *Account) MayTakeOver() bool {
-	return !a.Hollow && (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_SURRENDERED)
+	return !a.unfit() && (a.Phase == Phase_PHASE_SOUND || a.Phase == Phase_PHASE_SURRENDERED)
 }
 
 // AwaitsSeed reports whether only the twin's snapshot, or else an operator, can make it sound again.
-func (a *Account) AwaitsSeed() bool { return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() }
+func (a *Account) AwaitsSeed() bool {
+	return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() && !a.halfUndone()
+}
+
+// halfUndone reports whether the records still show some writes that the outbox calls stranded. If the undo
+// was given up, only the twin's snapshot can put that right, and no operator's word will do instead.
+func (a *Account) halfUndone() bool {
+	stranding, _ := a.Outbox.NextToUndo()
+	return stranding != nil
+}
+
+// unfit reports whether the records are of no use to either region.
+func (a *Account) unfit() bool { return a.Hollow || a.halfUndone() }
 
 // SalvagedBy reports whether the ruler has every entry that this shard still holds, in a log or filed
 // as stranded. Only then may the ruler's snapshot replace the shard.

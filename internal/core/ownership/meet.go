@@ -54,6 +54,15 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	return CarryOn
 }
 
+// MeetWithoutUndo is Meet for a shard that has lost what would undo some of its writes. It gives up a rejoin only
+// for a ruler that is ready to re-seed it.
+func (a *Account) MeetWithoutUndo(b *Account, fresh bool) Verdict {
+	if a.Phase == Phase_PHASE_UNDOING && b.Term >= a.Term && b.CutOpen() && b.Writable() {
+		return Reseed
+	}
+	return a.Meet(b, fresh)
+}
+
 // meetRuler judges a twin that has taken over and awaits this shard's rejoin.
 func (a *Account) meetRuler(b *Account) Verdict {
 	// What the ruler has salvaged reaches this shard's ledger only with a snapshot.
@@ -70,7 +79,7 @@ func (a *Account) meetRuler(b *Account) Verdict {
 
 func (a *Account) meetSurrender(b *Account) Verdict {
 	switch {
-	case a.Hollow || a.Phase >= Phase_PHASE_SURRENDERED && !a.outranks(b):
+	case a.unfit() || a.Phase >= Phase_PHASE_SURRENDERED && !a.outranks(b):
 		// A shard that awaits a snapshot has given up too, so its old records may not replace better ones.
 		return a.surrenderTo(b)
 	case b.SurrenderedTo == a.Term:
@@ -113,7 +122,7 @@ func (a *Account) lacks(b *Account) bool {
 // outranks picks which of two shards that have both surrendered is kept: the one that has more.
 func (a *Account) outranks(b *Account) bool {
 	mine, theirs := a.Outbox.End+a.Inbox.End, b.Outbox.End+b.Inbox.End
-	return b.Hollow || mine > theirs || mine == theirs && a.Region == pb.East
+	return b.unfit() || mine > theirs || mine == theirs && a.Region == pb.East
 }
 
 func (a *Account) reseeding() bool {

@@ -30,12 +30,15 @@ func (unobserved) Applied(*Shard, [][]byte) {}
 func (unobserved) Changed(*Shard)           {}
 func (unobserved) Closed(*Shard)            {}
 
-func startLone(t *testing.T, region pb.Region) *lone {
+// loneMemoryBytes is so little that a shard makes a checkpoint after every 64 KiB.
+const loneMemoryBytes = 1 << 20
+
+func startLone(t *testing.T, region pb.Region, memoryBytes int64) *lone {
 	l := &lone{t: t, world: sim.NewWorld(uint64(region))}
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: 1 << 20,
+		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			l.Shard = New(m, g, unobserved{}, &packing.Library{})
@@ -82,8 +85,10 @@ func (l *lone) takeOverIn(term uint64) {
 }
 
 // twins returns shards that both know of a tenant that East owns.
-func twins(t *testing.T) (east, west *lone) {
-	east, west = startLone(t, pb.East), startLone(t, pb.West)
+func twins(t *testing.T) (east, west *lone) { return twinsWithMemory(t, loneMemoryBytes) }
+
+func twinsWithMemory(t *testing.T, bytes int64) (east, west *lone) {
+	east, west = startLone(t, pb.East, bytes), startLone(t, pb.West, bytes)
 	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
 	if e := west.receive(east.ReadBatch(1, 1<<20)); e != nil {
 		t.Fatal(e)
@@ -142,7 +147,7 @@ func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
 }
 
 func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
-	l := startLone(t, pb.East)
+	l := startLone(t, pb.East, loneMemoryBytes)
 	// Any scan of the ledger meets this, and stops the node.
 	damage := l.group.Store().Batch()
 	damage.Set(l.keys.item([]byte("acme")), []byte{0xff})

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/packing"
@@ -27,10 +29,21 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 		case !writtenOff || op.IfMatch != "" || op.IfAbsent:
 			return nil, damagedRecord(op.Key)
 		default:
-			lost = append(lost, &shardpb.LostRecord{Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC})
+			length := documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)
+			lost = append(lost, &shardpb.LostRecord{Op: uint32(i), Size: d.Checksum.Size, Crc: d.Checksum.CRC, DocumentBytes: length})
 		}
 	}
 	return lost, nil
+}
+
+// documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
+func documentBytes(start []byte, storedBytes uint32) uint32 {
+	if len(parseRecord(start).packed) < 1+binary.MaxVarintLen32 { // a packed document begins with a mark and its length
+		return 0
+	}
+	stored := make([]byte, storedBytes)
+	copy(stored, start)
+	return uint32(packing.Size(parseRecord(stored).packed))
 }
 
 func damagedRecord(key string) *pb.Error {
@@ -73,8 +86,10 @@ func (s *Shard) Describe(d *engine.Damage) string {
 	return fmt.Sprintf("the key %q of shard %d", d.Key, s.ID)
 }
 
-// standIn is what a lost record counts as, in its tenant's size.
-var standIn = record{packed: packing.Pack(nil, []byte("{}"))}.appendTo(nil)
+// standIn is what a lost record counts as, in its tenant's size. Only the leader judges that, so that all replicas count alike.
+func standIn(l *shardpb.LostRecord) []byte {
+	return record{packed: bytes.Repeat([]byte("0"), int(max(l.DocumentBytes, 1)))}.appendTo(nil)
+}
 
 // replaced returns the record that a commit's operation replaces, or the stand-in if that is one which the leader found lost.
 func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) (stored []byte, isLost bool) {
@@ -88,7 +103,7 @@ func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) (store
 			sum = d.Checksum
 		}
 		if sum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
-			return standIn, true
+			return standIn(l), true
 		}
 	}
 	return c.get(key), false
@@ -106,6 +121,16 @@ func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
 		}
 	}
 	return lost
+}
+
+// UndoLost reports whether a run of the undo has been written off, or a run of the outbox that the other region has and that
+// an undo may refer to. A stranded entry that is lost does not count: a re-seed would delete the records that it wrote.
+func (s *Shard) UndoLost() bool {
+	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
+		_, writtenOff := s.group.LostValue(d.Key)
+		referred := bytes.HasPrefix(d.Key, s.keys.log(s.region)) && offsetOf(d.Key) <= s.Account().Cut
+		return writtenOff && (referred || bytes.HasPrefix(d.Key, s.keys.undos()))
+	})
 }
 
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.

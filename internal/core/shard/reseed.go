@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -35,7 +36,9 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 // Entries that were already stranded keep their term, so that the ledger can tell the branches apart.
 // Say East undoes a delete for West's takeover, takes over in turn, puts that record, and is then re-seeded.
 // As one branch, a retry of the delete in West would pass for what the put builds on, and a replay would undo it.
-func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, bool) {
+//
+// If undoLost is set, a write whose undo is damaged goes without it, as does one whose undo was dropped.
+func (s *Shard) ReadSalvage(origin pb.Region, first uint64, undoLost bool) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
 		log, undos := r.view.Log(origin), r.undoReader(s.region)
@@ -47,7 +50,10 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64) (*shardpb.Salvage, b
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
 			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
-				e.Undo = undos.undoOf(p.Offset, e, p.Offset)
+				sound := r.err == nil
+				if e.Undo = undos.undoOf(p.Offset, e, p.Offset); undoLost && sound && engine.DamagedValue(r.err) != nil {
+					e.Undo, r.err = nil, nil
+				}
 			}
 			stamp(e, p)
 			r.loosen(e)

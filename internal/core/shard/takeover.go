@@ -50,12 +50,20 @@ func (c *change) confirm() {
 	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
 }
 
+// Judge returns what a shard must do on meeting its twin.
+func Judge(a *ownership.Account, m *shardpb.Meet) ownership.Verdict {
+	if m.UndoLost {
+		return a.MeetWithoutUndo(m.Twin, m.Echo == a.Incarnation)
+	}
+	return a.Meet(m.Twin, m.Echo == a.Incarnation)
+}
+
 // meet acts on the twin's account. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
 func (c *change) meet(m *shardpb.Meet) {
 	a, twin := c.account, m.Twin
 	c.storeUndos() // for a rejoin or a salvage, during which there are no new ones
-	verdict := a.Meet(twin, m.Echo == a.Incarnation)
+	verdict := Judge(a, m)
 	if verdict != ownership.CarryOn {
 		c.dropStaged()
 	}

@@ -141,7 +141,7 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 		t.Error("a document crossed the link twice")
 	}
 	for _, l := range []*lone{east, west} {
-		salvage, _ := l.ReadSalvage(pb.East, cut+writes)
+		salvage, _ := l.ReadSalvage(pb.East, cut+writes, false)
 		before, _ := packing.Unpack(nil, nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
 		if string(before) != fmt.Sprint(writes-2) {
 			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
@@ -177,9 +177,9 @@ func TestCopiesUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 	const records = 12
 	var steps []int
 	for _, early := range []bool{true, false} {
-		east, west := twins(t)
+		east, west := twinsWithMemory(t, 256<<20)
 		random := rand.NewChaCha8([32]byte{})
-		document := make([]byte, undoStepBytes/records/2)
+		document := make([]byte, undoStepBytes*3/4/records/2) // in hex they fill 3/4 of a step, or 3/2 if each is read twice
 		east.putAll(records, func(i int) (string, string) {
 			_, _ = random.Read(document)
 			return fmt.Sprint(i), fmt.Sprintf(`"%x"`, document)
@@ -190,7 +190,9 @@ func TestCopiesUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 			b.Commit()
 		}
 		east.deliver(west, cut)
-		east.age(cut)
+		if east.age(cut); !early && len(east.work.waiting.undos) != records {
+			t.Fatalf("%d undos wait in the late copy, so the two might be alike in any case", len(east.work.waiting.undos))
+		}
 		west.takeOver()
 		steps = append(steps, east.rejoin(west))
 	}
@@ -209,5 +211,28 @@ func TestATakeoverPassesTheEpochsThatItsRegionUndid(t *testing.T) {
 	west.takeOverIn(10)
 	if _, epoch := west.Owner("acme"); epoch <= undone {
 		t.Fatalf("West had epoch %d before, and now has %d", undone, epoch)
+	}
+}
+
+// The records still show a write that is stranded. Neither an operator's word nor the twin's surrender may put that in force.
+func TestAShardThatGaveUpItsUndoNeverTakesOver(t *testing.T) {
+	east, west := twins(t)
+	east.put("a", "1")
+	east.put("a", "2")
+	west.takeOver()
+	meet := func(twin *ownership.Account, undoLost bool) {
+		east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: twin, Echo: east.Account().Incarnation, UndoLost: undoLost}}})
+	}
+	meet(west.Account().CloneVT(), false)
+	east.do(UndoStep(1))
+	if meet(west.Account().CloneVT(), true); east.Account().Phase != ownership.Phase_PHASE_SALVAGING {
+		t.Fatalf("it did not begin a re-seed: %v", east.Account())
+	}
+	vouched := &shardpb.Takeover{Term: uint64(ownership.TermOf(99, pb.East)), VouchedIncarnation: 1}
+	east.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: vouched}})
+	emptied := ownership.NewAccount(pb.West)
+	emptied.Phase, emptied.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, east.Account().Term
+	if meet(emptied, true); east.Account().Readable() {
+		t.Fatalf("it serves: %v", east.Account())
 	}
 }

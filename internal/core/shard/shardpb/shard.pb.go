@@ -520,10 +520,12 @@ func (*Command_MatchStep) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Op            uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
-	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Crc           uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Op    uint32                 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Crc   uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	// The length of its document, or zero if nothing that is left of the record tells it.
+	DocumentBytes uint32 `protobuf:"varint,4,opt,name=document_bytes,json=documentBytes,proto3" json:"document_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (x *LostRecord) GetSize() uint32 {
 func (x *LostRecord) GetCrc() uint32 {
 	if x != nil {
 		return x.Crc
+	}
+	return 0
+}
+
+func (x *LostRecord) GetDocumentBytes() uint32 {
+	if x != nil {
+		return x.DocumentBytes
 	}
 	return 0
 }
@@ -1086,7 +1095,9 @@ type Meet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *ownership.Account     `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// This shard's incarnation, as the twin knew it.
-	Echo          uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The rejoin that is under way cannot be finished, since what undoes some write is lost.
+	UndoLost      bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1144,13 @@ func (x *Meet) GetEcho() uint64 {
 		return x.Echo
 	}
 	return 0
+}
+
+func (x *Meet) GetUndoLost() bool {
+	if x != nil {
+		return x.UndoLost
+	}
+	return false
 }
 
 // Vouch ends a wait without the twin's word.
@@ -2996,12 +3014,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lostB\x06\n" +
-	"\x04body\"B\n" +
+	"\x04body\"i\n" +
 	"\n" +
 	"LostRecord\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"6\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\x12%\n" +
+	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
@@ -3043,10 +3062,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"K\n" +
+	"outboxLost\"h\n" +
 	"\x04Meet\x12/\n" +
 	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
-	"\x04echo\x18\x02 \x01(\x06R\x04echo\")\n" +
+	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
+	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\")\n" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"g\n" +
 	"\bTakeover\x12\x12\n" +

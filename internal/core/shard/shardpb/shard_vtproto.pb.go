@@ -250,6 +250,7 @@ func (m *LostRecord) CloneVT() *LostRecord {
 	r.Op = m.Op
 	r.Size = m.Size
 	r.Crc = m.Crc
+	r.DocumentBytes = m.DocumentBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -437,6 +438,7 @@ func (m *Meet) CloneVT() *Meet {
 	}
 	r := new(Meet)
 	r.Echo = m.Echo
+	r.UndoLost = m.UndoLost
 	if rhs := m.Twin; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
 			r.Twin = vtpb.CloneVT()
@@ -1685,6 +1687,11 @@ func (m *LostRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DocumentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DocumentBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Crc != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Crc))
@@ -2192,6 +2199,16 @@ func (m *Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoLost {
+		i--
+		if m.UndoLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Echo != 0 {
 		i -= 8
@@ -4189,6 +4206,9 @@ func (m *LostRecord) SizeVT() (n int) {
 	if m.Crc != 0 {
 		n += 5
 	}
+	if m.DocumentBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DocumentBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4393,6 +4413,9 @@ func (m *Meet) SizeVT() (n int) {
 	}
 	if m.Echo != 0 {
 		n += 9
+	}
+	if m.UndoLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6127,6 +6150,25 @@ func (m *LostRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Crc = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentBytes", wireType)
+			}
+			m.DocumentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DocumentBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7257,6 +7299,26 @@ func (m *Meet) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Echo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndoLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12407,6 +12469,25 @@ func (m *LostRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Crc = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentBytes", wireType)
+			}
+			m.DocumentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DocumentBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13548,6 +13629,26 @@ func (m *Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Echo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndoLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
