@@ -348,3 +348,53 @@ func TestReplacingALostRecordLeavesItsTenantsSizeRight(t *testing.T) {
 	c.insist(east, put("acme", "b", "", ""), "")
 	c.holds("acme", 4, 3*size+2, 0)
 }
+
+// This follows docs/runbooks/damaged-data.md, for a shard that is stopped on all its replicas in East.
+func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
+	for name, damage := range map[string]func(*cluster){
+		"a value that an acknowledged write needs": func(c *cluster) { c.spoilEverywhere("a", east, west) },
+		"both copies of the index": func(c *cluster) {
+			c.eachFileOfShardZero(east, func(n *node, path string) error {
+				return enginetest.Spoil(n.disk, path, func(data []byte) { clear(data) })
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stocked(t)
+			c.must(east, put("acme", "a", `"new"`, ""))
+			c.converge()
+			c.kill(east)
+			damage(c)
+			c.start(east)
+			c.Run(10 * time.Second)
+			c.eventually("the alarm", func() bool { return c.hasAlarm(east, "keeps its replica of shard 0 from applying writes") })
+			c.expect(pb.Code_CODE_UNAVAILABLE, east, get("acme", "b", ""))
+
+			c.kill(east)
+			c.eachFileOfShardZero(east, func(n *node, path string) error { return n.disk.Remove(path) })
+			c.start(east)
+			c.converge()
+			// A log that is whole from its first entry rebuilds the shard by itself, and nothing is lost.
+			if c.tenant(east, "acme").Owner == west && len(c.losses(east)) == 0 {
+				t.Fatal("West re-seeded the shard, and no loss window is reported")
+			}
+			c.readsEverywhere(east, "a", `"new"`)
+			c.readsEverywhere(east, "b", scrambled("b"))
+			c.insist(east, put("acme", "b", `"new"`, ""), "")
+			c.eventually("no damage is left", c.undamaged)
+		})
+	}
+}
+
+func (c *cluster) eachFileOfShardZero(region pb.Region, do func(n *node, path string) error) {
+	for _, n := range c.nodes[region] {
+		names, _ := n.disk.List(storeFolder)
+		for _, name := range names {
+			if strings.HasPrefix(name, "0-") || name == "MANIFEST-0" || name == "MANIFEST-0.mirror" {
+				if err := do(n, storeFolder+name); err != nil {
+					c.Fatal(err)
+				}
+			}
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -224,4 +225,40 @@ func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) 
 	}
 	s.put("a", document("a"), "Homeport-Durability", "both")
 	s.holds(everyNode, shelved...)
+}
+
+// This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest.
+func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
+	s := startShelf(t)
+	s.stock(eastNodes...)
+	s.put("last", document("last"), "Homeport-Durability", "both")
+	s.Must(s.Kill("east"))
+	for _, node := range eastNodes {
+		for _, path := range slices.Concat(files(s.Node(node).Data, "MANIFEST-0"), files(s.Node(node).Data, "MANIFEST-0.mirror")) {
+			s.Must(os.WriteFile(path, []byte("rubbish"), 0o600))
+		}
+	}
+	s.Must(s.Start("east"))
+	harness.Eventually(t, "the alarm", func() error {
+		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "keeps its replica of shard 0 from applying writes") {
+			return errors.New(answer.Body)
+		}
+		return nil
+	})
+
+	s.Must(s.Kill("east"))
+	for _, node := range eastNodes {
+		aside := t.TempDir()
+		for _, pattern := range []string{"0-*", "MANIFEST-0", "MANIFEST-0.mirror"} {
+			for _, path := range files(s.Node(node).Data, pattern) {
+				s.Must(os.Rename(path, filepath.Join(aside, filepath.Base(path))))
+			}
+		}
+	}
+	s.Must(s.Start("east"))
+	s.holds(eastNodes, append(shelved, "last")...)
+	s.put("later", document("later"))
+	if answer := s.Do("east-0", http.MethodGet, "/v1/losses", ""); !strings.Contains(answer.Body, "east.0") {
+		t.Fatalf("the losses are %s", answer.Body)
+	}
 }
