@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/history"
@@ -54,8 +54,8 @@ type process struct {
 	core    *core.Core
 	// kills and pauses count the faults that keep it down, since they overlap.
 	kills, pauses int
-	// diedRuling says that its last life knew of a ripe takeover by its region.
-	diedRuling bool
+	// lastStanding is what its last life knew of takeovers as it ended.
+	lastStanding lease.Standing
 	// relaying is set while it handles an answer that another node has passed on.
 	relaying bool
 	// unanswered is the calls that this life has been given.
@@ -82,10 +82,10 @@ func newCluster(r *run) *cluster {
 
 func (p *process) region() pb.Region { return p.peer.Site.Region() }
 
-// rules reports whether the process knows of a ripe takeover by its region, or did as it died.
-func (p *process) rules() bool {
+// rules reports whether a process knows of a ripe takeover by its region, or died during one that is not known to be over.
+func (r *run) rules(p *process) bool {
 	if p.core == nil {
-		return p.diedRuling
+		return p.lastStanding.Ripe && !r.reinstatedAfter(p.region().Other(), p.lastStanding.Term)
 	}
 	return p.core.Vitals().Standing.Ripe
 }
@@ -149,7 +149,9 @@ func (r *run) kill(p *process, powerLoss bool) {
 		Start: r.world.Now(), End: r.world.Now(), Kind: history.Crash, Target: p.name,
 	})
 	r.clients.abandon(p)
-	p.diedRuling = p.rules()
+	if p.core != nil {
+		p.lastStanding = p.core.Vitals().Standing
+	}
 	synced := p.disk.synced()
 	r.end(p)
 	if powerLoss {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
+	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -103,7 +103,8 @@ func (r *run) checkFences() {
 	}
 	for _, call := range r.firstHand {
 		token := call.Response.GetCommit().GetToken()
-		if last := listed[token]; last != nil && r.disksLostBetween(last.End, call.Start) {
+		taker := ownership.OwnerOf(call.Response.GetCommit().GetEpoch()).Other()
+		if last := listed[token]; last != nil && r.disksLostBetween(taker, last.End, call.Start) {
 			continue // the takeover that had stranded it was lost, and no ledger has listed it since
 		}
 		t := takeover{call.Region, strandedIn[token]}
@@ -113,9 +114,9 @@ func (r *run) checkFences() {
 	}
 }
 
-func (r *run) disksLostBetween(from, to time.Duration) bool {
+func (r *run) disksLostBetween(region pb.Region, from, to time.Duration) bool {
 	return slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
-		return f.Kind == history.LostDisks && from < f.Start && f.Start < to
+		return f.Kind == history.LostDisks && f.Target == region.Name() && from < f.Start && f.Start < to
 	})
 }
 

@@ -118,7 +118,7 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 	f.later(f.lasts, func() {
 		// The watch may not have seen a takeover that became ripe just now.
-		ruling := slices.ContainsFunc(nodes, (*process).rules)
+		ruling := slices.ContainsFunc(nodes, f.rules)
 		for _, p := range nodes {
 			stop(p)
 		}
@@ -179,9 +179,14 @@ func (f *fault) noteTie(was uint64) {
 
 // reinstated reports whether a region knows that the last takeover from it is over, or there was none.
 func (r *run) reinstated(region pb.Region) bool {
+	return r.reinstatedAfter(region, r.latest[region.Other()])
+}
+
+// reinstatedAfter reports whether a region knows that the takeover from it in some term is over.
+func (r *run) reinstatedAfter(region pb.Region, term uint64) bool {
 	return slices.ContainsFunc(r.running(region), func(p *process) bool {
 		standing := p.core.Vitals().Standing
-		return standing.Term >= r.latest[region.Other()] && standing.Deposed != region
+		return standing.Term >= term && standing.Deposed != region
 	})
 }
 

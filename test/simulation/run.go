@@ -79,14 +79,20 @@ type run struct {
 	errs       []error
 }
 
-// Run simulates the cluster of one seed. What its nodes log goes to logs.
-func Run(seed uint64, logs slog.Handler) Result {
+// drawRun returns the cluster of one seed, which has yet to be formed.
+func drawRun(seed uint64, logs slog.Handler) *run {
 	r := newRun(seed, logs, func(plan *rand.Rand) setting {
 		s := drawSetting(plan)
 		s.damaging = seed >= firstDamagingSeed && seed < 2*firstDamagingSeed
 		return s
 	})
 	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
+	return r
+}
+
+// Run simulates the cluster of one seed. What its nodes log goes to logs.
+func Run(seed uint64, logs slog.Handler) Result {
+	r := drawRun(seed, logs)
 	ordeals := []func(){r.suffer}
 	if plan := rand.New(rand.NewPCG(seed, 43)); !r.twoSites && plan.IntN(2) == 0 {
 		ordeals = append(ordeals, func() { r.encore(plan) })

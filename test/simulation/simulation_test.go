@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -64,7 +65,26 @@ func TestRecoveryUnderLoad(t *testing.T) {
 	}
 }
 
-func TestSeedsThatOnceFailed(t *testing.T) {
+func TestSeedsThatOnceFailed(t *testing.T) { runAll(t, keptSeeds(t)) }
+
+// The standing word spares a run the waits and the vouches in which many of those seeds found their bugs.
+func TestSeedsThatOnceFailedWithoutAStandingWord(t *testing.T) {
+	for _, seed := range keptSeeds(t) {
+		r := drawRun(seed, slog.DiscardHandler)
+		if r.vouchAfter == 0 {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r.vouchAfter = 0
+			if result := r.through(r.suffer); result.Err != nil {
+				t.Errorf("%s\n%v", result.Setting, result.Err)
+			}
+		})
+	}
+}
+
+func keptSeeds(t *testing.T) []uint64 {
 	text, err := os.ReadFile("testdata/seeds.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -80,7 +100,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			list = append(list, seed)
 		}
 	}
-	runAll(t, list)
+	return slices.Compact(slices.Sorted(slices.Values(list)))
 }
 
 func TestASeedGivesOneRun(t *testing.T) {
