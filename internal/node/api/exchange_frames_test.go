@@ -125,8 +125,11 @@ func (zeros) Read(p []byte) (int, error) {
 }
 
 func TestATenantPaysForAFrameThatItCutsShort(t *testing.T) {
-	s, _ := start(t, &script{})
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 	c := dialFrames(t, s, tenantToken)
+	c.send(get(1, "acme"))
+	c.receive()
+	s.connections.usage.Charge(quota.PayerOf("busy", ""), time.Hour) // so that what its hello cost is forgotten
 	must(c.Write(frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]))
 	must(0, c.Conn.(*net.TCPConn).CloseWrite())
 	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
