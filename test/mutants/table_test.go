@@ -90,6 +90,11 @@ var mutants = []mutant{
 		catcher{"internal/machine/process", "TestDoneWaitsForWork"},
 	},
 	{
+		"take a full disk for a damaged one",
+		[]edit{{"replica/hold.go", "errors.Is(err, engine.ErrDamaged) }", "errors.Is(err, engine.ErrDamaged) || noRoom(err) }"}},
+		catcher{"internal/core/replica", "TestAFullDiskLosesNothing"},
+	},
+	{
 		"carry on after a failed fsync",
 		[]edit{{"replica/sync.go", `h.must(err, "syncing the log")`, ""}},
 		catcher{"internal/core/replica", "TestAFailedSyncStopsTheNode"},
@@ -103,6 +108,11 @@ var mutants = []mutant{
 		"apply on, however far checkpoints are behind",
 		[]edit{{"replica/apply.go", "if g.awaitsCheckpoints() {", "if false {"}},
 		catcher{"internal/core/replica", "TestAGroupIsHeldWhileCheckpointsAreBehind"},
+	},
+	{
+		"apply a whole backlog in one job",
+		[]edit{{"replica/apply.go", "j.batch.Size() >= mostJobBytes || ", ""}},
+		catcher{"internal/core/replica", "TestABacklogOvershootsTheUnsavedShareByOneJobAtMost"},
 	},
 	{
 		"read the log back on the loop",
@@ -289,6 +299,11 @@ var mutants = []mutant{
 		"let an undo depend on when it is stored",
 		[]edit{{"shard/before.go", "u := c.waiting.pop()", "u := c.waiting.pop(); u.floor = c.account.UndoFloor"}},
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
+	},
+	{
+		"forget how large a tenant's records are",
+		[]edit{{"shard/commit.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
+		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
 	},
 	{
 		"leave a tenant's size as it is when a write is undone",

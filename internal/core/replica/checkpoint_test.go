@@ -61,6 +61,28 @@ func TestAGroupIsHeldWhileCheckpointsAreBehind(t *testing.T) {
 	c.settle()
 }
 
+func TestABacklogOvershootsTheUnsavedShareByOneJobAtMost(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.memory = 64 << 20
+	c.start(c.nodes...)
+	c.settle()
+	late := c.node("c")
+	c.write(100)
+	c.kill(late) // before any checkpoint, so it has them all to apply again
+
+	c.ballast = make([]byte, mostJobBytes/4)
+	most := mostUnsavedShares*unsavedShare(c.memory) + mostJobBytes + 2*len(c.ballast)
+	c.start(late)
+	peak := 0
+	done := c.RunUntil(time.Minute, func() bool {
+		peak = max(peak, late.host.store.Unsaved())
+		return late.lists[0].length == len(c.history[0])
+	})
+	if !done || peak < mostJobBytes || peak > most {
+		t.Fatalf("it caught up: %v, with up to %d bytes unsaved; at most %d may be", done, peak, most)
+	}
+}
+
 func TestAQuietGroupIsNotHeldForABusyOnesCheckpoints(t *testing.T) {
 	c := running(t, 3, 2)
 	slow := c.node("c")

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -53,9 +54,15 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 }
 
 // The only copy is started with room for one write more each time, and then with room for all.
+// A start's own writes vary too much for the room to run out in each of a checkpoint's, so those are also counted alone.
 func TestAFullDiskLosesNothing(t *testing.T) {
+	t.Run("from the start", func(t *testing.T) { runOutOfRoom(t, false, "syncing the log") })
+	t.Run("from a checkpoint", func(t *testing.T) { runOutOfRoom(t, true, "saving a checkpoint") })
+}
+
+func runOutOfRoom(t *testing.T, atCheckpoint bool, mustFailIn string) {
 	c := running(t, 1, 1)
-	a, stopped := c.node("a"), 0
+	a, stopped, reached := c.node("a"), 0, false
 	c.write(200) // so that the log no longer has what the store does
 	// How many writes a start makes depends on the compaction that is due, so the tries go on until one has had enough.
 	const leastTries, mostTries = 20, 100
@@ -63,8 +70,8 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	for ; tries < leastTries || tries == stopped && tries < mostTries; tries++ {
 		writes := int64(tries)
 		c.kill(a)
-		if err := c.startWithRoomFor(a, writes); err != nil {
-			stopped++
+		if err := c.startWithRoomFor(a, writes, atCheckpoint); err != nil {
+			stopped, reached = stopped+1, reached || strings.Contains(err.Error(), mustFailIn)
 			if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "make room") {
 				t.Fatalf("with room for %d writes it said: %v", writes, err)
 			}
@@ -72,14 +79,17 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 		c.start(a)
 		c.settle()
 	}
-	if stopped == 0 || stopped == tries {
-		t.Fatalf("%d of %d starts ran out of room, so not every write of a start and a checkpoint has failed in turn", stopped, tries)
+	if !reached || stopped == tries {
+		t.Fatalf("%d of %d starts ran out of room (any in %s: %v), so not every write has failed in turn", stopped, tries, mustFailIn, reached)
 	}
 }
 
 // startWithRoomFor runs a node as far as a checkpoint, kills it, and returns why it had stopped by then, if it had.
-func (c *cluster) startWithRoomFor(n *node, writes int64) (err error) {
+func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (err error) {
 	var used atomic.Int64
+	if atCheckpoint {
+		used.Store(math.MinInt64)
+	}
 	config := c.config(n)
 	config.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
@@ -94,8 +104,14 @@ func (c *cluster) startWithRoomFor(n *node, writes int64) (err error) {
 	m.Post(func() { host, err = Open(m, config) })
 	c.Run(time.Second)
 	if host != nil {
+		if atCheckpoint {
+			used.Store(0)
+		}
 		m.Post(func() { host.save(host.sorted[0]) })
 		c.Run(time.Second)
+		if held := host.sorted[0].held; held != nil {
+			c.t.Fatalf("with room for %d writes it took its disk for damaged: %v", writes, held)
+		}
 	}
 	m.Kill()
 	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})

@@ -10,13 +10,18 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// deleteAll deletes the records named 0 to n-1 in one commit.
-func (l *lone) deleteAll(n int) (result Result) {
-	commit, done := &pb.CommitRequest{Tenant: "acme"}, false
+// deletesOf returns one commit that deletes the records named 0 to n-1.
+func deletesOf(n int) *pb.CommitRequest {
+	commit := &pb.CommitRequest{Tenant: "acme"}
 	for i := range n {
 		commit.Ops = append(commit.Ops, &pb.Op{Key: fmt.Sprint(i)})
 	}
-	l.ProposeCommit(l.Pack(commit), func(r Result) { result, done = r, true })
+	return commit
+}
+
+func (l *lone) deleteAll(n int) (result Result) {
+	done := false
+	l.ProposeCommit(l.Pack(deletesOf(n)), func(r Result) { result, done = r, true })
 	l.world.RunUntil(time.Second, func() bool { return done })
 	return result
 }
@@ -35,6 +40,9 @@ func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testi
 			t.Fatal(err)
 		}
 		l.Loaded()
+		if most := l.MayRead(&pb.Request{Body: &pb.Request_Commit{Commit: deletesOf(records)}}); most != limits.OverwrittenBytes {
+			t.Errorf("%v tells admission that the deletes may read %d bytes", l.region, most)
+		}
 		if r := l.deleteAll(records); r.Response.GetError().GetCode() != pb.Code_CODE_TOO_LARGE {
 			t.Errorf("%v answered %v", l.region, r.Response)
 		}
