@@ -39,7 +39,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve a pipelined request without a turn",
-		[]edit{{"../node/api/connection_http.go", "c.raw.resume()\n\thandler.ServeHTTP", "handler.ServeHTTP"}},
+		[]edit{{"../node/api/connection_http.go", "if !c.raw.resume() {", "if false {"}},
 		catcher{"internal/node/api", "TestNoRouteAvoidsTheGate"},
 	},
 	{
