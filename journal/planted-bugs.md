@@ -61,6 +61,8 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | let a vouch stand in for the witness | lease: `TestAVouchDoesNotStandInForAWitnessThatMayYetVote` |  |
 | P2 | concede to a rival while leases linger | lease: `TestARivalThatWinsWaitsForTheLosersLeaseToRunOut` |  |
 | P2 | leave no more terms out for having been down | lease: `TestOfTwoTrueRivalsTheLaterWins` |  |
+| P2 | forget at a restart that the shards are in a later term | core: `TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent` |  |
+| P2 | take over again without a lease | lease: `TestARulerThatWasDownDoesNotTakeOverAgain` |  |
 | P2 | trust that no takeover was forgotten | core: `TestNoEpochFallsThoughATakeoverIsForgotten` |  |
 | P2 | take over with a doubt that the other region may not have recorded | core: `TestNoEpochFallsThoughAVouchCutsAnAgreementShort` |  |
 | P2 | leave a shared doubt out of the later rival's takeover | core: `TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort` |  |

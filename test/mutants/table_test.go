@@ -474,6 +474,16 @@ var mutants = []mutant{
 		catcher{"internal/core/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{
+		"forget at a restart that the shards are in a later term",
+		[]edit{{"lease/keeper.go", "k.share.learnShardsTerm(c.GetShardsTerm())", ""}, {"lease/keeper.go", "k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())", ""}},
+		catcher{"internal/core", "TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent"},
+	},
+	{
+		"take over again without a lease",
+		[]edit{{"lease/amend.go", " && k.share.present(now) && now < k.share.expires &&", " &&"}},
+		catcher{"internal/core/lease", "TestARulerThatWasDownDoesNotTakeOverAgain"},
+	},
+	{
 		"trust that no takeover was forgotten",
 		[]edit{{"lease/doubt.go", "return k.farUnsure &&", "return false &&"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},

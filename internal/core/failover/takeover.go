@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/failover/failoverpb"
 	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -15,7 +16,7 @@ import (
 // self is the actor of what no operator ordered.
 const self = "homeport"
 
-// cutSurveyEvery paces surveys during a cut, which may become a takeover.
+// cutSurveyEvery paces surveys during a cut, which may become a takeover, and while a deposed region is away.
 const cutSurveyEvery = 2 * time.Second
 
 // reseedHint ends the detail of a takeover that cannot finish without an operator.
@@ -83,13 +84,19 @@ func (l *leadership) ordered(actor, reason string, err *pb.Error, reply func(*pb
 }
 
 // recordTakeover returns the operation for this region's reign, and begins it if there is none.
+// One that is still running goes on under the new term, since the region has taken over again in order to finish it.
 func (l *leadership) recordTakeover(standing lease.Standing) *job {
-	if l.takeover == nil || l.takeover.record.GetTerm() != standing.Term {
+	switch j := l.takeover; {
+	case j != nil && j.record.GetTerm() == standing.Term:
+		return j
+	case j != nil && j.running():
+		j.record.Term, j.dirty = standing.Term, true
+	default:
 		o := &pb.Operation{Kind: kindFailover, Total: l.theirs, Detail: standing.Reason}
 		l.takeover = l.begin(&failoverpb.Record{Operation: o, Term: standing.Term, To: l.region}, nil)
-		l.directory.Audit(self, "takeover", fmt.Sprintf("term %d, from %s: %s", standing.Term, l.region.Other().Name(), standing.Reason))
-		l.advance(l.takeover)
 	}
+	l.directory.Audit(self, "takeover", fmt.Sprintf("term %d, from %s: %s", standing.Term, l.region.Other().Name(), standing.Reason))
+	l.advance(l.takeover)
 	return l.takeover
 }
 
@@ -104,7 +111,7 @@ func (l *leadership) watchTakeover() {
 		l.recordTakeover(standing)
 	}
 	following := l.takeover != nil && l.takeover.running()
-	expecting := !rules && !standing.LinkUp && l.m.Now().Sub(l.surveyed) >= cutSurveyEvery
+	expecting := !standing.LinkUp && l.m.Now().Sub(l.surveyed) >= cutSurveyEvery
 	ending := rules && standing.LinkUp
 	if l.surveying || !following && !expecting && !ending {
 		return
@@ -113,6 +120,11 @@ func (l *leadership) watchTakeover() {
 	l.survey(func(shards []*pb.ShardStatus) {
 		l.surveying = false
 		if l.over() {
+			return
+		}
+		outranks := func(s *pb.ShardStatus) bool { return l.outranks(s, standing) }
+		if rules && slices.ContainsFunc(shards, outranks) {
+			l.lease.Outranked(standing.Term)
 			return
 		}
 		if rules {
@@ -127,17 +139,24 @@ func (l *leadership) watchTakeover() {
 func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 	l.shards.Survey(func(shards []*pb.ShardStatus) {
 		l.surveyed, l.theirs = l.m.Now(), 0
-		var term, backlog uint64
+		var backlog uint64
 		for _, s := range shards {
 			l.theirs += s.GetTenants() - s.GetTenantsOwned()
-			term, backlog = max(term, s.GetTerm()), backlog+s.GetBacklogEvents()
+			backlog += s.GetBacklogEvents()
+			l.lease.ShardAt(s.GetTerm()) // an order must not wait for the shard's own node to pass it on
 		}
 		if !slices.Contains(shards, nil) {
 			l.lease.TellBacklog(backlog)
 		}
-		l.lease.ShardsAt(term)
 		done(shards)
 	})
+}
+
+// outranks reports whether a shard has ignored this region's takeover because its own term is as high. That is no
+// fault while the other region's directory answers: it either tells of a later reign, or is reinstated and writes.
+func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
+	theirs, ours := ownership.TermOf(s.GetTerm(), s.GetRuler()), ownership.TermOf(standing.Term, l.region)
+	return !standing.FarDirectoryUp && (theirs > ours || theirs == ours && s.GetTenantsOwned() < s.GetTenants())
 }
 
 // reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory

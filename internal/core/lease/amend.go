@@ -13,8 +13,9 @@ type wishes struct {
 	vouch bool
 	// settled is a term under which every shard has settled.
 	settled uint64
-	// shardsTerm is the highest term that any shard has reported.
-	shardsTerm uint64
+	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
+	outranked      uint64
+	outrankedSince machine.Instant
 }
 
 // order is an operator's order to take over.
@@ -67,6 +68,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.Reign.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
 		return &amendment{charter: c, what: "reinstated the other region"}
+	case k.mustRetake(now):
+		k.passShards(c.Reign)
+		return &amendment{charter: c, what: "took over again, in a term above the shards'"}
 	case k.elected() && k.share.present(now) && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
 		k.decide(now, c)
 		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
@@ -127,8 +131,7 @@ func (k *keeper) overridden(now machine.Instant) bool {
 	}
 }
 
-// decide begins this region's reign. Shards take over only for a term above their own, and theirs
-// may be above that of a directory that came back from old disks.
+// decide begins this region's reign.
 func (k *keeper) decide(now machine.Instant, c *leasepb.Charter) {
 	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
 		k.region.Name(), k.region.Other().Name(), k.farLength.Silence())
@@ -136,12 +139,32 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.Charter) {
 		reason = k.order.reason
 	}
 	c.Reign = &leasepb.Reign{
-		Term:       max(c.GetReign().GetTerm(), k.shardsTerm) + 1,
+		Term:       c.GetReign().GetTerm(),
 		Ruler:      k.region,
 		Reason:     reason,
 		RulerFloor: k.share.floor,
 		Doubts:     k.takeoverDoubts(now),
 	}
+	k.passShards(c.Reign)
+}
+
+// passShards gives a reign the next term. Shards take over only for a term above their own, and theirs may be above
+// the directory's: it may have come back from old disks, or never have heard of a takeover that they rejoined under.
+func (k *keeper) passShards(r *leasepb.Reign) {
+	r.Term = max(r.Term, k.share.shardsTerm) + 1
+	leaveOut(r, r.Skipped)
+}
+
+// mustRetake reports whether a ruler needs a higher term, because a shard that it could not see as it decided is at or
+// past its own. That shard cannot just take over in a later round of the term it has. The other region's nodes are fenced
+// by the reign's term, so one of them could then acknowledge a write that the shard had stranded.
+//
+// The shard may also have its term from a rival that is alive, and has won. So the ruler needs its lease, and the
+// other region must stay silent from the report on, for as long as for any takeover.
+func (k *keeper) mustRetake(now machine.Instant) bool {
+	silent := now.Sub(max(k.awake, k.farHeard, k.outrankedSince))
+	return k.rules() && k.outranked == k.charter.GetReign().GetTerm() && k.share.present(now) && now < k.share.expires &&
+		k.farLength.Lost(silent, now.Sub(k.link.probed))
 }
 
 // supposeDeposed leaves out the terms in which the other region may have taken over before it went
@@ -160,17 +183,26 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
 		missed = 3
 	case now >= k.share.expires:
 		missed = 1
-	default:
-		return
 	}
-	c.Reign.Term += missed
-	c.Reign.RulerFloor = c.Reign.Term - 1
+	leaveOut(c.Reign, missed)
+}
+
+// leaveOut raises a reign's term past that many in which its ruler may have been deposed.
+func leaveOut(r *leasepb.Reign, terms uint64) {
+	if terms > 0 {
+		r.Term += terms
+		r.Skipped, r.RulerFloor = terms, r.Term-1
+	}
 }
 
 // tidy makes the changes that decide nothing about who rules.
 func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 	w := k.witness
 	switch {
+	case k.share.shardsTerm > max(c.GetReign().GetTerm(), c.GetShardsTerm()):
+		// The shards may have no leaders when the region next takes over, and so be unable to say it again.
+		c.ShardsTerm = k.share.shardsTerm
+		return &amendment{charter: c, what: "noted that the shards are in a later term"}
 	case w != nil && w.Replaces != nil && w.GetReplaces() == c.GetWitness():
 		c.Witness = w.GetStamp().GetLife()
 		return &amendment{charter: c, what: "registered a new life of the witness"}

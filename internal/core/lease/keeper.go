@@ -78,6 +78,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation ui
 	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
 	k.charter, k.incarnation = c, incarnation
 	k.share.learn(c.GetReign())
+	k.share.learnShardsTerm(c.GetShardsTerm())
 }
 
 // waiting reports whether the directory restarted as a whole on unproved disks, and may have forgotten anything.
@@ -150,6 +151,7 @@ func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
 func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAnswer {
 	theirs := ask.GetCharter().GetReign()
 	k.share.learn(theirs)
+	k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())
 	best := k.share.reign
 	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.

@@ -72,11 +72,15 @@ func (s *Service) Reinstate(term uint64) {
 	}
 }
 
-// ShardsAt reports the highest term among the shards, which a takeover must exceed. It does nothing
-// except at the directory's leader.
-func (s *Service) ShardsAt(term uint64) {
-	if l := s.leadership(); l != nil {
-		l.keeper.shardsTerm = max(l.keeper.shardsTerm, term)
+// ShardAt reports a shard's term, which any later takeover must exceed. The node passes it on to the directory's
+// leader whenever it asks for its share of the lease. Call it on the loop.
+func (s *Service) ShardAt(term uint64) { s.view.share.learnShardsTerm(term) }
+
+// Outranked says that some shard cannot take over in the term, since its own is as high. If this region still rules
+// in that term, and the other stays silent, it takes over again. It does nothing except at the directory's leader.
+func (s *Service) Outranked(term uint64) {
+	if l := s.leadership(); l != nil && l.keeper.outranked != term {
+		l.keeper.outranked, l.keeper.outrankedSince = term, s.m.Now()
 	}
 }
 

@@ -154,7 +154,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 }
 
 func (s *Service) askShare(peer machine.Peer) {
-	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), Reign: s.view.share.reign}
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), Reign: s.view.share.reign, ShardsTerm: s.view.share.shardsTerm}
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -164,6 +164,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_ShareAsk:
 		share.learn(body.ShareAsk.GetReign())
+		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if s.leadership() != nil {
 			offer.Bulletin = share.bulletin

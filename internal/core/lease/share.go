@@ -17,6 +17,8 @@ type share struct {
 	// floor is the last term in which the region was deposed. It never falls.
 	floor   uint64
 	expires machine.Instant
+	// shardsTerm is the highest that any shard is known to have. It never falls either.
+	shardsTerm uint64
 	// presence is until when the region is known not to have been down. See presence.go.
 	presence machine.Instant
 
@@ -43,6 +45,8 @@ func (s *share) learn(r *leasepb.Reign) {
 		s.bulletin.Ripe = false // it was said of another reign
 	}
 }
+
+func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, term) }
 
 // extend takes a lease that counts from asked.
 func (s *share) extend(asked machine.Instant, lasts time.Duration) {

@@ -431,3 +431,28 @@ func TestARegionThatWasOnlyCutOffTakesOverFromOneThatDiedMeanwhile(t *testing.T)
 		c.within(5*time.Second, "west is ripe", c.every(pb.West, ripe))
 	})
 }
+
+// West's shards may have their term from a takeover that East made while West was down.
+func TestARulerThatWasDownDoesNotTakeOverAgain(t *testing.T) {
+	scenario(t, lease.Config{}, func(c *cluster) {
+		inTerm := func(term uint64) func() bool {
+			return c.every(pb.West, func(s *lease.Service) bool { return s.Standing().Term == term })
+		}
+		c.cut()
+		c.pause(c.region(pb.East)...)
+		c.must(c.takeOver(pb.West, lease.RegionDown))
+		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.pause(c.region(pb.West)...)
+		c.wait(10 * time.Second)
+		c.resume(c.region(pb.West)...)
+		c.wait(3 * time.Second)
+		c.leader(pb.West).lease.ShardAt(5)
+		c.leader(pb.West).lease.Outranked(2)
+		c.throughout(10*time.Second, "west keeps its term", inTerm(2))
+
+		c.vouch(pb.West)
+		c.within(time.Second, "west takes over again", inTerm(6))
+		c.throughout(4*time.Second, "west waits out a lease", c.every(pb.West, func(s *lease.Service) bool { return !ripe(s) }))
+		c.within(2*time.Second, "west is ripe again", c.every(pb.West, ripe))
+	})
+}

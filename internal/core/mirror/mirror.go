@@ -53,7 +53,7 @@ type Mirror struct {
 	config    Config
 	region    pb.Region
 	geography directory.Geography
-	lease     lease.Holder
+	lease     *lease.Service
 	admission *admission.Control
 	// ServeFar carries out the writes that the other region forwards.
 	ServeFar func(w FarWrite, answer func(*pb.Response))
@@ -78,7 +78,7 @@ type Mirror struct {
 }
 
 // New starts a node's end of the link.
-func New(m machine.Machine, geography directory.Geography, holder lease.Holder, control *admission.Control, config Config) *Mirror {
+func New(m machine.Machine, geography directory.Geography, holder *lease.Service, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
 		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},

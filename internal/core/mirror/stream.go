@@ -132,6 +132,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	s.markOutbox()
 	s.watchStall(standing.LinkUp)
 	s.watchFlights()
+	s.mirror.lease.ShardAt(ownership.Term(s.shard.Account().Term).Number())
 	s.tend(standing)
 	s.reseed()
 	s.mergeLosses()

@@ -90,7 +90,9 @@ type Reign struct {
 	// It began with the witness's vote, and not on an operator's word.
 	Elected bool `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`
 	// How often a takeover may have been lost with a region's disks, in this term and all before it.
-	Doubts        uint64 `protobuf:"varint,7,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts uint64 `protobuf:"varint,7,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// How many terms the ruler left out, in case the other region had taken over in them.
+	Skipped       uint64 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Reign) GetDoubts() uint64 {
 	return 0
 }
 
+func (x *Reign) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
 // Charter is the one document in which a directory keeps its region's right to write. It is
 // replaced whole, by compare-and-swap, so a change is judged against every field.
 type Charter struct {
@@ -195,7 +204,9 @@ type Charter struct {
 	Lingering   bool         `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	Reservation *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// A vouch ended a wait, and the doubt that the wait may have called for is yet to be agreed.
-	DoubtOwed     bool `protobuf:"varint,11,opt,name=doubt_owed,json=doubtOwed,proto3" json:"doubt_owed,omitempty"`
+	DoubtOwed bool `protobuf:"varint,11,opt,name=doubt_owed,json=doubtOwed,proto3" json:"doubt_owed,omitempty"`
+	// The highest term that a shard of either region was known to have while the reign's was lower.
+	ShardsTerm    uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +309,13 @@ func (x *Charter) GetDoubtOwed() bool {
 		return x.DoubtOwed
 	}
 	return false
+}
+
+func (x *Charter) GetShardsTerm() uint64 {
+	if x != nil {
+		return x.ShardsTerm
+	}
+	return 0
 }
 
 // Reservation is how far the regions have come in agreeing a count of doubts, which may not be in any reign yet.
@@ -922,9 +940,11 @@ func (x *WitnessAnswer) GetOtherBacklog() uint64 {
 }
 
 type ShareAsk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Reign         *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Reign *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	// The highest term that the node knows any shard to have.
+	ShardsTerm    uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +991,13 @@ func (x *ShareAsk) GetReign() *Reign {
 		return x.Reign
 	}
 	return nil
+}
+
+func (x *ShareAsk) GetShardsTerm() uint64 {
+	if x != nil {
+		return x.ShardsTerm
+	}
+	return 0
 }
 
 // Share passes on what is left of the region's lease.
@@ -1150,7 +1177,7 @@ var File_internal_core_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xd1\x01\n" +
+	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xeb\x01\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x05ruler\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12\x16\n" +
@@ -1161,7 +1188,8 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vruler_floor\x18\x05 \x01(\x04R\n" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\"\xce\x02\n" +
+	"\x06doubts\x18\a \x01(\x04R\x06doubts\x12\x18\n" +
+	"\askipped\x18\b \x01(\x04R\askipped\"\xef\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1174,7 +1202,9 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vreservation\x18\n" +
 	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12\x1d\n" +
 	"\n" +
-	"doubt_owed\x18\v \x01(\bR\tdoubtOwed\"Y\n" +
+	"doubt_owed\x18\v \x01(\bR\tdoubtOwed\x12\x1f\n" +
+	"\vshards_term\x18\f \x01(\x04R\n" +
+	"shardsTerm\"Y\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +
@@ -1226,10 +1256,12 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"d\n" +
+	"\x0e_other_backlog\"\x85\x01\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\"\xd1\x01\n" +
+	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1f\n" +
+	"\vshards_term\x18\x03 \x01(\x04R\n" +
+	"shardsTerm\"\xd1\x01\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +

@@ -32,6 +32,7 @@ func (m *Reign) CloneVT() *Reign {
 	r.RulerFloor = m.RulerFloor
 	r.Elected = m.Elected
 	r.Doubts = m.Doubts
+	r.Skipped = m.Skipped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -58,6 +59,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Lingering = m.Lingering
 	r.Reservation = m.Reservation.CloneVT()
 	r.DoubtOwed = m.DoubtOwed
+	r.ShardsTerm = m.ShardsTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -286,6 +288,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r := new(ShareAsk)
 	r.Stamp = m.Stamp.CloneVT()
 	r.Reign = m.Reign.CloneVT()
+	r.ShardsTerm = m.ShardsTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -371,6 +374,11 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Skipped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Skipped))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Doubts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
 		i--
@@ -450,6 +458,11 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardsTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsTerm))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.DoubtOwed {
 		i--
@@ -1199,6 +1212,11 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardsTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsTerm))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reign != nil {
 		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1426,6 +1444,9 @@ func (m *Reign) SizeVT() (n int) {
 	if m.Doubts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubts))
 	}
+	if m.Skipped != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Skipped))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1467,6 +1488,9 @@ func (m *Charter) SizeVT() (n int) {
 	}
 	if m.DoubtOwed {
 		n += 2
+	}
+	if m.ShardsTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardsTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1760,6 +1784,9 @@ func (m *ShareAsk) SizeVT() (n int) {
 		l = m.Reign.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ShardsTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardsTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1996,6 +2023,25 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Doubts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			m.Skipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Skipped |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2280,6 +2326,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DoubtOwed = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsTerm", wireType)
+			}
+			m.ShardsTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3771,6 +3836,25 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsTerm", wireType)
+			}
+			m.ShardsTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
