@@ -14,7 +14,10 @@ import (
 
 // This file holds every status to the truth about lag, in whatever state its region is, and with no tolerance.
 
-const askStatusEvery = 200 * time.Millisecond
+const (
+	askStatusEvery = 200 * time.Millisecond
+	lookEvery      = 20 * time.Millisecond
+)
 
 // truth is what lag is judged by.
 type truth struct {
@@ -66,7 +69,23 @@ func (r *run) watchLag(draw *rand.Rand) {
 func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*history.Call) {
 	copies := r.copies(call.Region)
 	lackedAtFirst := r.oldestLacked(call.Region, copies)
+	answered := false
+	var look func()
+	look = func() { // A replica that is held goes back to its last checkpoint, so the call's two ends do not show all that it had.
+		if !answered {
+			for id, write := range r.oldestLacked(call.Region, r.copies(call.Region)) {
+				if write == nil || lackedAtFirst[id] != nil && write.End > lackedAtFirst[id].End {
+					lackedAtFirst[id] = write
+				}
+			}
+			r.world.After(lookEvery, look)
+		}
+	}
+	if r.damaging {
+		r.world.After(lookEvery, look)
+	}
 	return func(*history.Call) {
+		answered = true
 		if link := call.Response.GetStatus().GetLink(); link != nil && len(r.errs) == 0 {
 			claim := call.Start - time.Duration(link.LagSeconds*float64(time.Second))
 			if heard := r.truth.heard[call.Region]; claim > heard {
