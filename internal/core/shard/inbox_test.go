@@ -19,6 +19,7 @@ import (
 
 // lone is a shard of one copy, with no mirror to keep from it what it must refuse by itself.
 type lone struct {
+	disk *vfs.MemFS
 	*Shard
 	t     *testing.T
 	world *sim.World
@@ -34,11 +35,11 @@ func (unobserved) Closed(*Shard)            {}
 const loneMemoryBytes = 1 << 20
 
 func startLone(t *testing.T, region pb.Region, memoryBytes int64) *lone {
-	l := &lone{t: t, world: sim.NewWorld(uint64(region))}
+	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: vfs.NewMem()}
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: vfs.NewMem(), Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
+		FS: l.disk, Rebuild: Rebuild, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			l.Shard = New(m, g, unobserved{}, &packing.Library{})

@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"sync"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
 )
+
+// repairTimeout is how long a snapshot waits for a damaged value. Its pieces are empty meanwhile.
+const repairTimeout = 3 * time.Second
 
 // Snapshot is a shard at one moment, read in pieces for the other region.
 type Snapshot struct {
@@ -22,6 +27,8 @@ type Snapshot struct {
 	state *shardpb.State
 	piece uint64
 	next  []byte
+	// waitingSince is when it stopped at a damaged value, or zero.
+	waitingSince machine.Instant
 }
 
 // Snapshot takes one, in pieces of about so many bytes, or of the usual size for zero. It must be
@@ -53,8 +60,10 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			}
 			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
 				if damage != nil {
-					r.check(damage)
-					return false
+					if value = n.repaired(r, damage); value == nil {
+						n.next, seed.State = bytes.Clone(key), nil
+						return false
+					}
 				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
 				size += len(key) + len(value)
@@ -62,6 +71,22 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			return true
 		}))
 	})
+}
+
+// repaired returns a damaged value once the replica has fetched it, and nil until then. The snapshot still shows the
+// damaged file, so the value is read from the store as it is now. If it is lost or overwritten, the read fails in the end.
+func (n *Snapshot) repaired(r *reading, d *engine.Damage) []byte {
+	now := n.shard.m.Now()
+	switch value, err := r.from.Get(d.Key); {
+	case err == nil && engine.ChecksumOf(value) == d.Checksum:
+		n.waitingSince = 0
+		return value
+	case n.waitingSince == 0:
+		n.waitingSince = now
+	case now.Sub(n.waitingSince) > repairTimeout:
+		r.check(d)
+	}
+	return nil
 }
 
 // Close releases the snapshot.
