@@ -67,3 +67,28 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 }
 
 func (g *Group) abandoned() bool { return g.log.head.Abandoned }
+
+// hasWholeLog reports whether a replica with abandoned keys has been sent all that its group has ever committed.
+func (g *Group) hasWholeLog() bool {
+	l := g.log
+	return g.abandoned() && g.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(g.floor.index, foundingIndex)
+}
+
+// startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a snapshot.
+func (g *Group) startOver() {
+	g.logger().Warn("no other replica can send a snapshot; applying the whole log")
+	g.abortIncoming()
+	g.stopRaft()
+	g.installing = true
+	g.publish()
+	g.whenIdle(func() {
+		g.occupy(g.host.m.Go, func() error { return g.keys.Replace(nil) }, func(err error) {
+			g.host.must(err, "deleting abandoned keys")
+			g.installing, g.log.head.Abandoned, g.holding = false, false, holding{spoiled: true}
+			g.log.saveHead()
+			g.host.syncer.request()
+			g.host.turnSoon()
+			g.rewind()
+		})
+	})
+}

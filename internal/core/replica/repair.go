@@ -356,6 +356,8 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	round.proposeVoid()
 	if r.source = round.chooseSource(g.stateless || len(left) > 0 && left[0].Key == nil); r.source != "" && g.held == nil {
 		g.hold(left[0])
+	} else if r.source == "" && g.hasWholeLog() {
+		g.startOver()
 	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
 		h.save(g) // the value may have been overwritten since the last checkpoint
 	}

@@ -394,6 +394,28 @@ func TestALogIsKeptUntilItHasBeenSearched(t *testing.T) {
 	c.await("the value", 10*time.Second, read)
 }
 
+// No replica has a state to send. The only one that was sound is erased, and has been sent the log from its first entry.
+func TestAnErasedReplicaThatNobodyCanSendASnapshotAppliesTheWholeLog(t *testing.T) {
+	c := running(t, 3, 1)
+	c.checkpoint()
+	last := c.node("c")
+	c.isolate(last)
+	last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+	c.Run(time.Second)
+	c.powerCycle(func() {
+		for _, n := range c.nodes[:2] {
+			for _, path := range n.files(t, storeFolder, "") {
+				clear(n.file(t, path))
+			}
+		}
+	})
+	c.heal()
+	c.mended()
+	c.write(1)
+	c.powerCycle(func() {})
+	c.mended()
+}
+
 func TestRandomDamage(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
