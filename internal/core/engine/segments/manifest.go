@@ -19,7 +19,8 @@ import (
 // is mirrored; a block that maps the pages' bounds to the rest of what a page is; and a checksum. An empty space has none.
 //
 // It is kept in two files. A crash may leave them different, and then either will do: the change that was under
-// way had not been reported as done, and had deleted no segment.
+// way had not been reported as done, and had deleted no segment. But a disk that loses a write leaves them different too,
+// and then only the newer will do.
 
 const (
 	manifestName  = "MANIFEST-%d"
@@ -146,6 +147,9 @@ func (s *space) load() (wrong string) {
 		}
 	}
 	v := cmp.Or(first, second)
+	if first != nil && second != nil && second.newerThan(first) {
+		v, first = second, nil
+	}
 	if v == nil {
 		s.damage.index = &engine.Damage{File: paths[0], Cause: errors.New("neither it nor its mirror can be read")}
 		s.current.Load().unreadable = s.damage.index
@@ -169,6 +173,21 @@ func (s *space) load() (wrong string) {
 		return paths[1]
 	}
 	return ""
+}
+
+// newerThan orders the versions in two manifests. Segments are numbered as they are written, and a change that wrote none only deleted some.
+func (v *version) newerThan(other *version) bool {
+	return cmp.Or(cmp.Compare(v.lastOnDisk(), other.lastOnDisk()), cmp.Compare(len(other.segments), len(v.segments))) > 0
+}
+
+// lastOnDisk returns the highest number of a segment of the version that has not been deleted.
+func (v *version) lastOnDisk() uint64 {
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(v.segments))) {
+		if _, err := v.space.store.fs.Stat(v.space.segmentPath(number)); !errors.Is(err, fs.ErrNotExist) {
+			return number
+		}
+	}
+	return 0
 }
 
 // rewrite makes a manifest hold the current version. If there is no room for that it removes the file, until the next

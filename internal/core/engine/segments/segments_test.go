@@ -17,6 +17,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/core/replica/durable"
 )
 
 func TestConformance(t *testing.T) { enginetest.Run(t, Open) }
@@ -309,6 +310,22 @@ func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing
 	}
 	if value, err := s.reopened(disk).store.space(7).Get(key, nil); len(value) != 1 {
 		t.Fatalf("once the disk had recovered, it held %v (%v)", value, err)
+	}
+}
+
+// The disk has lost the write of one manifest, which is therefore whole but old.
+func TestAnOldManifestGivesWayToItsCurrentTwin(t *testing.T) {
+	for i := range 2 {
+		disk := vfs.NewMem()
+		s := newSubject(t, 1, disk)
+		s.churn(100, 100)
+		path := s.space.manifestPaths()[i]
+		old, err := durable.ReadFile(disk, path)
+		s.must(err)
+		s.churn(100, 100)
+		s.must(durable.WriteFile(disk, path, old))
+		again := s.reopened(disk)
+		again.holds(again.space, s.model)
 	}
 }
 
