@@ -74,7 +74,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: drop the entries beyond a gap that cannot be filled",
-		[]edit{{"replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.Tail))", ""}},
+		[]edit{{"replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))", ""}},
 		catcher{"internal/core/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},
 	},
 }

@@ -43,6 +43,14 @@ func (f *fragment) termAt(index uint64) uint64 {
 	return 0
 }
 
+// termFollowedBy returns the term of the entry before an index, or zero if that is not known.
+func (f *fragment) termFollowedBy(index uint64) uint64 {
+	if index == f.first {
+		return f.termBefore
+	}
+	return f.termAt(index - 1)
+}
+
 // continuation returns the index from which a fragment is known to carry the log on, or zero.
 //
 // That an entry has the next index is not enough. The log may end in an entry that a later leader replaced, and the
@@ -141,7 +149,7 @@ func (s *logStore) fill(fragments ...*fragment) {
 // split returns the entries before an index, which is from the first to one past the last, and the rest.
 func (f *fragment) split(index uint64) (before, rest *fragment) {
 	n := index - f.first
-	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n], f.termBefore}, &fragment{index, f.slots[n:], f.entries[n:], f.termAt(index - 1)}
+	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n], f.termBefore}, &fragment{index, f.slots[n:], f.entries[n:], f.termFollowedBy(index)}
 }
 
 // readable returns the stretches of a fragment that have been read.
@@ -183,6 +191,7 @@ func (g *Group) fillGap() {
 			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, Mark: lastMark(g.applied.Lineage),
 		}
 		request.TailIndex, request.Tail = f.tail()
+		request.TermBefore, request.TailTermBefore = f.termBefore, f.termFollowedBy(request.TailIndex)
 		h.gaps.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
 			if s.busy = false; reply != nil && !h.closed && !g.erasing {
 				g.receiveGap(node, f, reply)
@@ -206,8 +215,8 @@ func (f *fragment) tail() (first uint64, encoded [][]byte) {
 }
 
 // decodeFragment returns nil if there are no entries, or if one is malformed.
-func decodeFragment(first uint64, encoded [][]byte) *fragment {
-	f := &fragment{first: first}
+func decodeFragment(first, termBefore uint64, encoded [][]byte) *fragment {
+	f := &fragment{first: first, termBefore: termBefore}
 	for i, bytes := range encoded {
 		d := decoder{rest: bytes}
 		e := d.entry(first + uint64(i))
@@ -232,10 +241,10 @@ func (g *Group) adoptTail(f *fragment) {
 
 func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
 	slices.Reverse(reply.Entries)
-	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.Entries); {
+	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.TermBefore, reply.Entries); {
 	case found != nil:
 		f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
-		f.termBefore, g.gapSearch.lacking = 0, nil
+		f.termBefore, g.gapSearch.lacking = found.termBefore, nil
 		g.log.join()
 		g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
 		if !g.log.hasGap() {
@@ -264,14 +273,15 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
-		g.adoptTail(decodeFragment(request.TailIndex, request.Tail))
-		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.Commit)
+		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
+		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.TermBefore, request.Commit)
 	}
 	h.offLoop(func() error {
 		reader.fill(found...)
 		for _, f := range found {
 			for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
 				reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
+				reply.TermBefore = f.termFollowedBy(f.first + uint64(i))
 			}
 		}
 		return nil
@@ -279,10 +289,11 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 }
 
 // leadingUpTo returns copies of what the log and its fragments have just before an entry and after an index, up to a reply's worth.
-func (l *raftLog) leadingUpTo(next position, after uint64) (found []*fragment) {
+func (l *raftLog) leadingUpTo(next position, termBefore, after uint64) (found []*fragment) {
 	for _, f := range slices.Concat([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments, l.abandoned) {
 		// Entries of one term are all one leader's, so the one before will also do if it is of that term.
-		if before := f.termAt(next.index - 1); before == 0 || before != next.term && f.termAt(next.index) != next.term {
+		// So will one of the term that the asker knows it to have.
+		if before := f.termAt(next.index - 1); before == 0 || before != next.term && before != termBefore && f.termAt(next.index) != next.term {
 			continue
 		}
 		first := next.index
@@ -291,7 +302,7 @@ func (l *raftLog) leadingUpTo(next position, after uint64) (found []*fragment) {
 		}
 		f, _ = f.split(next.index)
 		_, f = f.split(first)
-		found = append(found, &fragment{first: first, slots: slices.Clone(f.slots), entries: slices.Clone(f.entries)})
+		found = append(found, &fragment{first: first, slots: slices.Clone(f.slots), entries: slices.Clone(f.entries), termBefore: f.termBefore})
 	}
 	return found
 }
@@ -299,6 +310,7 @@ func (l *raftLog) leadingUpTo(next position, after uint64) (found []*fragment) {
 // from returns a copy of the log from an index on, with the entries that are in memory.
 func (l *raftLog) from(index uint64) *fragment {
 	f := &fragment{first: index, slots: slices.Clone(l.slots[index-l.head.BaseIndex-1:])}
+	f.termBefore, _ = l.Term(index - 1) // it is the base or later
 	f.entries = make([]*raftpb.Entry, len(f.slots))
 	n := min(len(f.slots), len(l.recent))
 	copy(f.entries[len(f.slots)-n:], l.recent[len(l.recent)-n:])

@@ -1639,10 +1639,13 @@ type GapRequest struct {
 	// The mark of the last Restart that the sender has applied.
 	Mark uint32 `protobuf:"fixed32,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The last entries that the sender has beyond the gap, oldest first, and the index of the first of those.
-	Tail          [][]byte `protobuf:"bytes,6,rep,name=tail,proto3" json:"tail,omitempty"`
-	TailIndex     uint64   `protobuf:"varint,7,opt,name=tail_index,json=tailIndex,proto3" json:"tail_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tail      [][]byte `protobuf:"bytes,6,rep,name=tail,proto3" json:"tail,omitempty"`
+	TailIndex uint64   `protobuf:"varint,7,opt,name=tail_index,json=tailIndex,proto3" json:"tail_index,omitempty"`
+	// The terms of the entries just before the one that is named, and just before the tail. Zero if not known.
+	TermBefore     uint64 `protobuf:"varint,8,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	TailTermBefore uint64 `protobuf:"varint,9,opt,name=tail_term_before,json=tailTermBefore,proto3" json:"tail_term_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GapRequest) Reset() {
@@ -1724,12 +1727,28 @@ func (x *GapRequest) GetTailIndex() uint64 {
 	return 0
 }
 
+func (x *GapRequest) GetTermBefore() uint64 {
+	if x != nil {
+		return x.TermBefore
+	}
+	return 0
+}
+
+func (x *GapRequest) GetTailTermBefore() uint64 {
+	if x != nil {
+		return x.TailTermBefore
+	}
+	return 0
+}
+
 // GapReply has some of those entries, or none.
 type GapReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first, from the one just before the entry that was named.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	Leading       bool     `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Leading bool     `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	// The term of the entry before the oldest of them, or zero if that is not known.
+	TermBefore    uint64 `protobuf:"varint,3,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1795,13 @@ func (x *GapReply) GetLeading() bool {
 		return x.Leading
 	}
 	return false
+}
+
+func (x *GapReply) GetTermBefore() uint64 {
+	if x != nil {
+		return x.TermBefore
+	}
+	return 0
 }
 
 var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescriptor
@@ -1917,7 +1943,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12#\n" +
 	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\x128\n" +
 	"\bvoidable\x18\x06 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x12\n" +
-	"\x04life\x18\a \x01(\x06R\x04life\"\xab\x01\n" +
+	"\x04life\x18\a \x01(\x06R\x04life\"\xf6\x01\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -1927,10 +1953,15 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04mark\x18\x05 \x01(\aR\x04mark\x12\x12\n" +
 	"\x04tail\x18\x06 \x03(\fR\x04tail\x12\x1d\n" +
 	"\n" +
-	"tail_index\x18\a \x01(\x04R\ttailIndex\">\n" +
+	"tail_index\x18\a \x01(\x04R\ttailIndex\x12\x1f\n" +
+	"\vterm_before\x18\b \x01(\x04R\n" +
+	"termBefore\x12(\n" +
+	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\"_\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
-	"\aleading\x18\x02 \x01(\bR\aleadingB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
+	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
+	"\vterm_before\x18\x03 \x01(\x04R\n" +
+	"termBeforeB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_core_replica_replicapb_replica_proto_rawDescOnce sync.Once

@@ -539,6 +539,8 @@ func (m *GapRequest) CloneVT() *GapRequest {
 	r.Commit = m.Commit
 	r.Mark = m.Mark
 	r.TailIndex = m.TailIndex
+	r.TermBefore = m.TermBefore
+	r.TailTermBefore = m.TailTermBefore
 	if rhs := m.Tail; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -565,6 +567,7 @@ func (m *GapReply) CloneVT() *GapReply {
 	}
 	r := new(GapReply)
 	r.Leading = m.Leading
+	r.TermBefore = m.TermBefore
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2100,6 +2103,16 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TailTermBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TailTermBefore))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.TermBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermBefore))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TailIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TailIndex))
 		i--
@@ -2172,6 +2185,11 @@ func (m *GapReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermBefore))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Leading {
 		i--
@@ -2799,6 +2817,12 @@ func (m *GapRequest) SizeVT() (n int) {
 	if m.TailIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TailIndex))
 	}
+	if m.TermBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermBefore))
+	}
+	if m.TailTermBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TailTermBefore))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2817,6 +2841,9 @@ func (m *GapReply) SizeVT() (n int) {
 	}
 	if m.Leading {
 		n += 2
+	}
+	if m.TermBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6499,6 +6526,44 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermBefore", wireType)
+			}
+			m.TermBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TailTermBefore", wireType)
+			}
+			m.TailTermBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TailTermBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6602,6 +6667,25 @@ func (m *GapReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leading = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermBefore", wireType)
+			}
+			m.TermBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
