@@ -28,6 +28,8 @@ type Config struct {
 	Wall func() time.Time
 	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.
 	NewJob func() (rest func())
+	// Saved lists spaces that are known to have been saved. If only some files of one are left, it is damaged, and not an unfinished first save.
+	Saved []SpaceID
 }
 
 // Opener opens an engine's folder, which may be empty. Damage does not make it fail, and makes it delete nothing.

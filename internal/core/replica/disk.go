@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
@@ -50,17 +51,23 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 			return nil, err
 		}
 	}
-	var err error
-	if h.store, err = openStore(h.m, f, h.config); err != nil {
+	store, logs, err := openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())
+	if err != nil {
 		return nil, err
+	}
+	h.logs = store
+	var saved []engine.SpaceID
+	for _, id := range slices.Sorted(maps.Keys(logs)) {
+		if logs[id].head.BaseIndex > 0 { // a log is trimmed only behind a checkpoint
+			saved = append(saved, id.space())
+		}
+	}
+	if h.store, err = openStore(h.m, f, h.config, saved); err != nil {
+		return nil, errors.Join(err, h.logs.close())
 	}
 	states, damage, err := appliedStates(h.store.Engine())
 	if err != nil {
-		return nil, errors.Join(err, h.store.Engine().Close())
-	}
-	var logs map[GroupID]*raftLog
-	if h.logs, logs, err = openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log()); err != nil {
-		return nil, errors.Join(err, h.store.Engine().Close())
+		return nil, errors.Join(err, h.logs.close(), h.store.Engine().Close())
 	}
 	return h.pair(logs, states, damage), nil
 }

@@ -77,7 +77,7 @@ func (f *folder) claim(self identity) error {
 	switch err := json.Unmarshal(text, &owner); {
 	case err != nil:
 		// Whose data this is cannot be told, so it is neither used nor thrown away.
-		return fmt.Errorf("%s is damaged; empty the data folder, and the node will refill it from the others: %w", f.path(identityFile), err)
+		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.path(identityFile), err)
 	case owner.Format != self.Format:
 		return fmt.Errorf("the data folder %s has format %d, and this version reads format %d", f.dir, owner.Format, self.Format)
 	case owner.String() != self.String():

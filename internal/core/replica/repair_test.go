@@ -416,6 +416,59 @@ func TestAnErasedReplicaThatNobodyCanSendASnapshotAppliesTheWholeLog(t *testing.
 	c.mended()
 }
 
+// One node has the last entry of a term, and the others have the first of the next. No log has both.
+func TestAGapIsFilledAcrossAChangeOfTerm(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.memory = 1 << 20 // so that no checkpoint has the entries
+	c.start(c.nodes...)
+	c.settle()
+	c.write(5)
+	c.settle()
+	old := c.leader(0).group.log.last().index
+	c.place(0, "b", "a", "c")
+	c.settle()
+	c.write(3)
+	c.settle()
+	places := map[*node][]location{}
+	for _, n := range c.nodes {
+		l := n.lists[0].group.log
+		if places[n] = []location{l.slot(old).at}; n.name == "a" {
+			places[n] = []location{l.slot(old - 2).at, l.slot(old + 1).at}
+		}
+	}
+	store := c.node("a").host.logs
+	c.powerCycle(func() {
+		for n, places := range places {
+			for _, at := range places {
+				n.file(t, store.path(at.segment))[at.offset+recordHeader] ^= 1
+			}
+		}
+	})
+	c.mended()
+}
+
+// c is behind, and b's log is damaged. So only a's log has one of the entries.
+func TestAReplicaWhoseManifestsAreGoneKeepsItsLog(t *testing.T) {
+	c := stored(t, 1)
+	a := c.node("a")
+	c.isolate(c.node("c"))
+	for c.write(1); len(c.history[0][len(c.history[0])-1]) < 100; {
+		c.write(1)
+	}
+	place := len(c.history[0]) - 1
+	c.write(1)
+	c.powerCycle(func() {
+		for _, path := range a.files(t, storeFolder, "MANIFEST") {
+			if err := a.disk.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.spoilValue(c.node("b"), logFolder, 0, place)
+	})
+	c.heal()
+	c.mended()
+}
+
 func TestRandomDamage(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 )
 
 // openStore opens what holds every copy's state.
-func openStore(m machine.Machine, f *folder, c Config) (*keyspace.Store, error) {
+func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID) (*keyspace.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
-		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(),
+		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved,
 	})
 	if err != nil {
 		return nil, err

@@ -69,6 +69,12 @@ func Open(c engine.Config) (engine.Engine, error) {
 	}
 	slices.Sort(names)
 	wrong := st.load(names)
+	for _, id := range c.Saved {
+		isSegment := func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%d-", id)) }
+		if st.spaces[id] == nil && slices.ContainsFunc(names, isSegment) {
+			st.space(id).load() // which finds that neither manifest can be read
+		}
+	}
 	// The last process may have died just after it renamed a manifest. If that were not made durable before the
 	// segments that only the old one names are removed, a power loss could bring the old one back without them.
 	if err := durable.SyncFolder(c.FS, c.Dir); err != nil {
