@@ -78,15 +78,56 @@ nothing. And the first version of the simulator's fault went on flipping bits in
 copy of some was left. It now hits only records that three stores have, and waits until the last flips are gone.
 
 Of 2,200 seeds with damaged disks, run as these were mended (`make simulate FROM=1000001001 SEEDS=1500` and `FROM=1000003001 SEEDS=700`), three failed: the two above, and 1000003054.
-So did seed 1420 of 1,500 of `TestRandomDamage`. Those last two are not mended, and only 120 seeds have been run since the last mend.
+So did seed 1420 of 1,500 of `TestRandomDamage`. The next section takes those last two up.
+
+## The logs are sources too
+
+We supposed that seed 1420 lost its value because an erased replica keeps its store and drops its log. That hole was real, and a story showed it. But it was not the cause.
+Printing where the value lay every 20 ms showed that the erased replica had been behind, and had never had it. The other two had it in their stores, where both
+were damaged, and in their logs, which were trimmed within a second and before anything read the value. Five of 2,000 seeds failed, and the one other that we traced was the same.
+With the simulator's fault made dense again, one seed in 100 lost records, also in a shard with a replica that was behind and then erased.
+
+So repair never looked in a Raft log, nor took a record from its entry of the outbox, or the entry from the record. We weighed three ways to make it.
+
+| Way | Why not, or why |
+|---|---|
+| An erased replica applies its log to its abandoned keys first | It helps only that replica, and an uncommitted entry could overwrite the last sound copy of something else |
+| Read every checkpoint back before its log is trimmed | It reads all that is written once more, mostly from the page cache, and damage that comes a moment later is as fatal |
+| **Search the logs for the documents of a damaged value** | A document is packed once, so its bytes are the same wherever it lies. The remains say where it goes, and the checksum whether that is the value |
+
+The search reads a group's whole log, so it comes only when no store has the value, and then at most once a minute once that has lasted. A log is spared while its replica has damage that has yet to be
+searched for, and so is an erased one until its successor is ready. Both come out of the budget for followers that are behind.
+
+`TestRandomDamage` was wrong too. It spared one node for each value, but that node might never have had it, and no system can save a value from damage that nobody
+notices until the last sound copy has been trimmed. In that case it now damages the second store only while that node's log has the value, and has the node read it. All of seeds 1 to 2,000 pass
+(`go test ./internal/core/replica -run TestRandomDamage -seeds 2000`). The simulator's fault now flips up to 40 records a node, whether or not three stores have them, and does not wait for the last flips to be found.
+700 seeds passed with that (`make simulate FROM=1000010001 SEEDS=300` and `FROM=1000020001 SEEDS=400`).
+
+## Shards that never came to rest
+
+- **A rejoin whose undo was lost** proposed a step, made it void, and proposed it again. It now becomes a re-seed, and its writes go to the ledger without what they overwrote. Its records are
+  half undone by then, so it may not take over until it has the snapshot, even on an operator's word.
+- **A snapshot for the other region began again at every damaged value,** five seconds later (seed 1020002701 of `d07503a`). It now waits for the value.
+- **Two sound replicas were erased in turn, for missing restarts that the third had helped to commit with a ruined store** (seed 1020006671). An erased replica that nobody can send a snapshot now
+  applies the log from its first entry. That helps only while the log has never been trimmed.
+- Seed 1020004985 seemed to give a false lag. The replica did have the write during the call, and was then held and went back to its checkpoint. The checker looked only at the call's two ends.
+
+## What a review on real processes found
+
+- Entries that filled a gap came without the term before them, so three logs that were damaged on either side of a change of term dropped 40 acknowledged writes.
+- Of two whole manifests the first was used, even if it was old, and the segments that only the other named were deleted.
+- A replica whose manifests had been deleted passed for an empty one, and dropped its log.
 
 ## What is left
 
-- A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, after a restart or a hold, when the other region has overwritten it.
-- It stops too if both copies of its index are damaged on all three replicas, even in different pages. Nothing is deleted then, but nothing merges the three.
-- A deposed shard cannot rejoin if what it needs to undo a write is lost on its three replicas (seed 1000003054). Its tenants are served by the other region, and it should ask to be re-seeded.
-- In seed 1420 of `TestRandomDamage` one value ends up damaged on all three replicas. The third had been erased for missing a restart. That keeps a replica's store but
-  not its log, and we suppose that the log had the last sound copy.
+- An entry that is damaged in all three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported. Nothing combines the three copies' remains,
+  or takes the write from the other region.
+- A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, or if both copies of its index are damaged on all three, even in different pages.
+  Nothing is deleted then, but nothing merges the three. [An operator can have it re-seeded](../docs/runbooks/damaged-data.md), which gives up the writes that had not crossed the link.
+- It stops too if its only sound replicas have been erased for missing restarts and the log has been trimmed, and a rejoin stops if a stranded entry is lost on all three.
+- A replica whose index is damaged in both copies does not supply the values that only that part of the index locates.
+- The search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
+- A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
+- A node does not start if it cannot open or sync a segment of its log, even one that it no longer needs.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.
-- Damage that nobody reads is found at a start, or within a day by compaction.
