@@ -117,6 +117,8 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 - Entries that filled a gap came without the term before them, so three logs that were damaged on either side of a change of term dropped 40 acknowledged writes.
 - Of two whole manifests the first was used, even if it was old, and the segments that only the other named were deleted.
 - A replica whose manifests had been deleted passed for an empty one, and dropped its log.
+- Worst, a log whose oldest file had been deleted had no gap, so the watermark proved the disk current. With one other node behind, 50 acknowledged writes were lost with no alarm.
+  The log now records which segments it has retired.
 
 ## What is left
 

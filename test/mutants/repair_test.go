@@ -58,6 +58,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestALogIsKeptUntilItHasBeenSearched"},
 	},
 	{
+		"repair: overlook that a log's oldest file is missing",
+		[]edit{{"replica/replay.go", "numbers[0] > r.retired+1", "false"}},
+		catcher{"internal/core/replica", "TestALogWhoseOldestFileIsGoneIsNotCurrent"},
+	},
+	{
 		"repair: leave the Raft logs out of the search for a document",
 		[]edit{{"shard/rebuild.go", "r.offerProposal(proposal)", "_ = proposal"}},
 		catcher{"internal/core", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},

@@ -58,6 +58,8 @@ const (
 	recordHead  = 3 // also drops the entries up to its base
 	recordClear = 4 // drops all the group's entries
 	recordErase = 5 // drops the group
+	// recordRetired has, in place of a group, the number of the last segment that is no longer needed.
+	recordRetired = 6
 )
 
 const (

@@ -433,7 +433,9 @@ func TestAGapIsFilledAcrossAChangeOfTerm(t *testing.T) {
 	for _, n := range c.nodes {
 		l := n.lists[0].group.log
 		if places[n] = []location{l.slot(old).at}; n.name == "a" {
-			places[n] = []location{l.slot(old - 2).at, l.slot(old + 1).at}
+			head := l.slot(old - 2).at // Damage to the head after it makes the node forget what is committed.
+			head.offset += head.size
+			places[n] = []location{head, l.slot(old + 1).at}
 		}
 	}
 	store := c.node("a").host.logs
@@ -466,6 +468,29 @@ func TestAReplicaWhoseManifestsAreGoneKeepsItsLog(t *testing.T) {
 		c.spoilValue(c.node("b"), logFolder, 0, place)
 	})
 	c.heal()
+	c.mended()
+}
+
+// c is behind, and b is down. The watermarks are kept, so a and c would go on alone if a's disk passed for current.
+func TestALogWhoseOldestFileIsGoneIsNotCurrent(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.memory = 1 << 20 // so that no checkpoint has the entries
+	c.start(c.nodes...)
+	c.settle()
+	a, behind := c.node("a"), c.node("c")
+	c.killProcess(a)
+	c.start(a) // which begins a second file
+	c.settle()
+	c.Run(time.Second)
+	c.killProcess(behind)
+	c.write(5)
+	c.killProcess(c.nodes...)
+	if err := a.disk.Remove(a.files(t, logFolder, ".log")[0]); err != nil {
+		t.Fatal(err)
+	}
+	c.start(a, behind)
+	c.Run(10 * time.Second)
+	c.start(c.node("b"))
 	c.mended()
 }
 

@@ -30,6 +30,8 @@ type replay struct {
 	logger *slog.Logger
 	groups map[GroupID]*replayed
 	gaps   int
+	// retired is the last segment that the log says it can do without.
+	retired uint32
 }
 
 // replayed is what the log has of one group. The oldest segment may begin in the middle of it, before any head.
@@ -127,6 +129,10 @@ func (r *replay) readSegments() error {
 		if err := r.readSegment(seg, starts[seg.number+1], i == len(s.segments)-1); err != nil {
 			return err
 		}
+	}
+	// Nothing in the segments that are left need show that the oldest is missing. The watermark would prove the disk current without it.
+	if numbers[0] > r.retired+1 {
+		r.noteGap(&segment{number: numbers[0]})
 	}
 	return nil
 }
@@ -232,6 +238,9 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	kind, id := d.number(), GroupID(d.number())
 	switch kind {
 	case recordStart:
+		return !d.bad
+	case recordRetired:
+		r.retired = uint32(id)
 		return !d.bad
 	case recordErase:
 		if p := r.groups[id]; p != nil {

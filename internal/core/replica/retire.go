@@ -94,6 +94,7 @@ func (s *logStore) newestBeyond(bytes int64) uint32 {
 
 // retire lets the segments be reused, once the heads that no longer need them are durable.
 func (s *logStore) retire(through uint32) {
+	s.writeMark(recordRetired, GroupID(through))
 	n := through + 1 - s.segments[0].number
 	s.retired = append(s.retired, s.segments[:n]...)
 	s.segments = s.segments[n:]
