@@ -130,6 +130,8 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 - A replica whose index is damaged in both copies does not supply the values that only that part of the index locates.
 - The search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
 - A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
+- A node with a single log file has the log's secret only in that file's first record. Damage there costs its whole log.
+- If the last sectors of a log cannot be read at one start, later starts do not read them either. This and the last lose writes only if no other node has them intact.
 - A node does not start if it cannot open or sync a segment of its log, even one that it no longer needs.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.
