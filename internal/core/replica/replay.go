@@ -131,7 +131,7 @@ func (r *replay) readSegments() error {
 		}
 	}
 	// Nothing in the segments that are left need show that the oldest is missing. The watermark would prove the disk current without it.
-	if numbers[0] > r.retired+1 {
+	if len(s.segments) > 0 && numbers[0] > r.retired+1 {
 		r.noteGap(&segment{number: numbers[0]})
 	}
 	return nil
@@ -187,7 +187,7 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 var errSenseless = errors.New("a record of the log passes its checksum and makes no sense")
 
 func (r *replay) noteGap(seg *segment) {
-	r.gaps, r.store.lastGap = r.gaps+1, seg.number
+	r.gaps, r.store.lastGap = r.gaps+1, max(r.store.lastGap, seg.number)
 	r.logger.Error("the log is damaged; reading on past the damage", "file", r.store.path(seg.number), "offset", seg.size)
 }
 
