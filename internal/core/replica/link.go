@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,8 +9,21 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// batchBytes is the size at which a batch goes without waiting for the end of the turn.
-const batchBytes = 1 << 20
+const (
+	// batchBytes is the size at which a batch goes without waiting for the end of the turn.
+	batchBytes = 1 << 20
+	// keptBufferBytes bounds the buffers that are used again. A new one is memory that the processor has not cached,
+	// and to grow it from nothing in every round costs a leader that is catching up more than to encrypt it.
+	keptBufferBytes = 512 << 10
+)
+
+// emptied returns a buffer to be used again, unless it is too large to keep.
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > keptBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
 
 // link gathers all shards' messages to one peer into batches.
 type link struct {
@@ -31,8 +45,8 @@ func (p *peer) send(e envelope) {
 	if e.message.GetType() == raftpb.MsgApp && len(e.message.Entries) == 0 {
 		due = p.host.m.Now().Add(p.host.roundTime()) // news of a commit rides with the next round, if there is one
 	}
-	if p.batch == nil {
-		p.batch = binary.BigEndian.AppendUint64(make([]byte, 0, 2048), p.life)
+	if len(p.batch) == 0 {
+		p.batch = binary.BigEndian.AppendUint64(p.batch, p.life)
 		p.due = due
 	}
 	p.due = min(p.due, due)
@@ -44,7 +58,7 @@ func (p *peer) send(e envelope) {
 
 // flushWhenDue runs at the end of each turn.
 func (p *peer) flushWhenDue() {
-	if p.batch == nil || p.due == 0 {
+	if len(p.batch) == 0 || p.due == 0 {
 		p.flush()
 		return
 	}
@@ -63,9 +77,9 @@ func (p *peer) flushWhenDue() {
 }
 
 func (p *peer) flush() {
-	if p.batch != nil {
-		p.host.m.Send(p.address, machine.TopicRaft, p.batch)
-		p.batch = nil
+	if len(p.batch) > 0 {
+		p.host.m.Send(p.address, machine.TopicRaft, bytes.Clone(p.batch))
+		p.batch = emptied(p.batch)
 	}
 }
 

@@ -39,6 +39,7 @@ type logStore struct {
 
 	segments []*segment // oldest first, numbered without gaps
 	waiting  []write    // for the next sync
+	buffer   []byte     // of a write that is done, for the next
 	retired  []*segment // to become spares after the next sync
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
@@ -123,7 +124,8 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 		last = s.startSegment(last)
 	}
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].segment != last {
-		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: make([]byte, 0, 4096)})
+		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: s.buffer})
+		s.buffer = nil
 	}
 	w := &s.waiting[len(s.waiting)-1]
 	start := len(w.data)
@@ -184,6 +186,11 @@ func (s *logStore) seal() (work func() error, done func()) {
 	writes, retired, last := s.waiting, s.retired, s.segments[len(s.segments)-1]
 	end := location{segment: last.number, offset: last.size}
 	s.waiting, s.retired = nil, nil
+	done = func() {
+		if s.written = end; len(writes) > 0 {
+			s.buffer = emptied(writes[0].data)
+		}
+	}
 	return func() error {
 		// In order, so that a segment exists only if all before it are whole.
 		for _, w := range writes {
@@ -192,7 +199,7 @@ func (s *logStore) seal() (work func() error, done func()) {
 			}
 		}
 		return s.keepAsSpares(retired, keep)
-	}, func() { s.written = end }
+	}, done
 }
 
 func (s *logStore) write(w write) (err error) {
