@@ -84,9 +84,16 @@ func (s *Space) dropOldest() {
 // changes describes a sealed layer.
 func (l *layer) changes(keys []ref) engine.Changes {
 	pairs := func(yield func(key, value []byte) bool) {
-		for _, k := range keys {
-			if !yield(l.keys.bytes(k), l.values.bytes(l.keys.link(k))) {
-				return
+		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses overlap.
+		var found [32]struct{ key, value []byte }
+		for some := range slices.Chunk(keys, len(found)) {
+			for i, k := range some {
+				found[i].key, found[i].value = l.keys.bytes(k), l.values.bytes(l.keys.link(k))
+			}
+			for _, pair := range found[:len(some)] {
+				if !yield(pair.key, pair.value) {
+					return
+				}
 			}
 		}
 	}
