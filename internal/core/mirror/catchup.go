@@ -110,8 +110,8 @@ func (p *peer) answers() bool {
 // Lag returns how far this node's replica of a shard is behind the other region, at most.
 func (mr *Mirror) Lag(id uint32) time.Duration { return mr.copies[id].lag(mr.m.Now()) }
 
-// catchUpTime estimates how long it will be until a shard's lag is normal. A node's streams take turns,
-// and each inherits the pace of those that end, so the estimate is for all of them together.
+// catchUpTime estimates how long it will be until a shard's lag is normal. A node's streams drain one
+// after another, so the estimate is for the last of them.
 func (mr *Mirror) catchUpTime(id uint32) time.Duration {
 	switch s := mr.stream(id); {
 	case mr.Lag(id) < normalLag:

@@ -67,6 +67,7 @@ type Mirror struct {
 	streams    []*stream         // by shard number
 	peers      []*peer
 	readers    readers
+	draining   bool // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[replica.GroupID]machine.Instant
 	bodies      bodies

@@ -24,7 +24,7 @@ const (
 type receiver struct {
 	held     []*shardpb.Batch
 	heldSize int
-	awaiting bool // a turn
+	awaiting bool // a turn in the live lane
 	// accepted is the last offset of the batches that are held or proposed, if any are.
 	accepted  uint64
 	proposals int
@@ -81,18 +81,19 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 	}
 }
 
-// feed waits for a turn to propose the first batch that is held.
+// feed sees that the first batch that is held gets a turn, in the live lane or else in the node's drain.
 func (s *stream) feed() {
-	if s.awaiting || len(s.held) == 0 {
+	if !s.backlogged() {
 		return
 	}
-	lane := s.mirror.admission.Live
 	// What is still held when a takeover comes is stranded, so with the twin gone there is no waiting.
 	if entries := uint64(len(s.held[0].Entries)); entries <= s.fresh {
 		s.fresh -= entries
 	} else if s.heardWithin(lostAfter) {
-		lane = s.mirror.admission.Spare
+		s.mirror.drain()
+		return
 	}
+	lane := s.mirror.admission.Live
 	s.awaiting = true
 	lane.Await(func() {
 		if len(s.held) > 0 {
@@ -102,6 +103,9 @@ func (s *stream) feed() {
 		s.feed()
 	})
 }
+
+// backlogged reports whether the stream holds batches, and is not about to propose one in the live lane.
+func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting }
 
 func (s *stream) proposeHeld(lane *admission.Lane) {
 	batch, size := s.held[0], s.held[0].SizeVT()

@@ -132,6 +132,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	s.markOutbox()
 	s.watchStall(standing.LinkUp)
 	s.watchFlights()
+	s.feed()
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.Account().Term).Number())
 	s.tend(standing)
 	s.reseed()
@@ -161,5 +162,6 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 		s.hearGap(b.Gap)
 		s.watch(mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
 		s.accept(b)
+		s.feed()
 	}
 }
