@@ -72,6 +72,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive
 - [A share of each round](a-share-of-each-round.md): catching up with no pace and no deadline
+- [Where a write's time goes in a drain](where-a-drain-goes.md): each stage timed, a dozen things switched off, and shards that drain one after another
 - [Draining a backlog](draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk
 - [What a write overwrote](what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them
 - [Counting a tenant's size](counting-a-tenants-size.md): quotas, and why every write reads what it replaces after all

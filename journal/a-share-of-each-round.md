@@ -45,7 +45,7 @@ A quarter of the peak, a cut of 40 s, and 249,000 events. Steady write p99 was 1
 The run that failed ended with "the regions did not converge", with a minute's patience after the load. We did not keep its logs, so we do not know whether it was slow or stuck. [We looked again](the-run-that-did-not-converge.md), and it was very probably slow.
 
 **The aim of 1.5 times the steady p99 is missed, by both.** A drain costs about three times, and the share makes the bad time shorter and no milder. For stranded writes it is shorter
-and rougher. Even 64 entries a round doubled the p99, and the reads' too, so a smaller share would not meet the aim. We suspect checkpoints, and the token reads that cross the link meanwhile, but have not shown it.
+and rougher. Even 64 entries a round doubled the p99, and the reads' too, so a smaller share would not meet the aim. We suspect checkpoints, and the token reads that cross the link meanwhile, but have not shown it. ([It was timed later.](where-a-drain-goes.md))
 
 **With segments it is the same.** On `0c1cb09`, after a cut of 40 s at a quarter of the peak's rates, four clusters side by side drained 249,000 events. Steady write p99 was 13 to 15 ms.
 

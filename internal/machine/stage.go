@@ -3,7 +3,7 @@ package machine
 // Stage is a part of the time that a write takes at its shard's leader. All but the last follow one another.
 type Stage uint8
 
-// The first two are timed for each write, and the others for each Raft entry or job, which holds several.
+// The first two are timed for each write, and the others for each Raft entry or sync, which holds several.
 const (
 	// StageIntake is a client's write waiting for the loop.
 	StageIntake Stage = iota
