@@ -178,6 +178,11 @@ func TestOnlyTheOwnerAnswersAReadThatIsPassedOn(t *testing.T) {
 }
 
 func TestAReadThatIsPassedOnShowsNoLessThanBefore(t *testing.T) {
+	t.Run("while the stale follower still counts as current", func(t *testing.T) { passOnPastAStaleFollower(t, 1500*time.Millisecond) })
+	t.Run("once it knows that it is behind", func(t *testing.T) { passOnPastAStaleFollower(t, 5*time.Second) })
+}
+
+func passOnPastAStaleFollower(t *testing.T, sinceRestart time.Duration) {
 	c := newCluster(t, manualFailover)
 	c.create("acme", west)
 	c.must(west, put("acme", "a", "1", ""))
@@ -199,7 +204,7 @@ func TestAReadThatIsPassedOnShowsNoLessThanBefore(t *testing.T) {
 	c.must(east, get("acme", "a", token))
 	restarted = true
 	c.restartWith(east, old)
-	c.Run(5 * time.Second)
+	c.Run(sinceRestart)
 	for range 12 {
 		c.readsFrom(west, c.next(east), get("acme", "a", ""), "2")
 	}
