@@ -72,6 +72,10 @@ func (g *Group) chooseSuccessor(mustLeave bool) *peer {
 func (g *Group) handOver() {
 	l := g.lead
 	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && g.applied.Index == g.log.last().index {
+		if g.node.BasicStatus().LeadTransferee != l.successor.id {
+			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with the election.
+			l.handOverBy = g.host.now + handOverTime
+		}
 		g.node.TransferLeader(l.successor.id)
 	}
 }
