@@ -81,7 +81,8 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]int{}, probations: map[string]*probation{}, excess: c.pacedLane()}
+	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]int{}, excess: c.pacedLane()}
+	c.writes.probations, c.writes.mayReadBy = map[quota.Payer]*probation{}, map[quota.Payer]int{}
 	c.writes.bulk = c.pacedLane()
 	return c
 }

@@ -190,6 +190,25 @@ func TestATenantPaysAfterwardsForWhatItsWritesRead(t *testing.T) {
 	}
 }
 
+func TestACredentialGainsNothingBySpreadingCostlyWritesOverTenants(t *testing.T) {
+	n := newNode()
+	others, hog := n.offer("t", 1000, 1000, 1), &traffic{}
+	var send func()
+	send = func() {
+		n.Write("importer", fmt.Sprint("hog", n.world.Rand.IntN(500)), 24, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: hog}})
+		n.world.After(time.Millisecond, send)
+	}
+	send()
+	own := n.offer("own", 100, 100, 1)
+	own.credential = "importer"
+	n.settle(others, own, hog)
+	for name, small := range map[string]*traffic{"the others'": others, "its own small writes'": own} {
+		if small.shed > 0 || small.p99() > 30*time.Millisecond || hog.served() < 5 {
+			t.Errorf("%s p99 was %v, and %d were shed; the hog was served %d a second", name, small.p99(), small.shed, hog.served())
+		}
+	}
+}
+
 func TestWritesAreShedWhenNoTurnComes(t *testing.T) {
 	n := newNode()
 	n.free = time.Hour

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -24,9 +25,12 @@ const (
 	// seconds, and take a gigabyte. So the writes under way from each of a tenant's two queues may be able to
 	// read no more than this.
 	mostMayRead = 2 * limits.OverwrittenBytes
+	// A credential could name a thousand tenants, and have all that for each. So its writes that may read riskyBytes or more
+	// have the same bound together, and they all rest for half as long as a tenant does. Its other writes are never held.
+	riskyBytes = 64 << 10
 )
 
-// probation is the state of a tenant that has lately made a costly write.
+// probation is the state of a tenant or a credential that has lately made a costly write.
 type probation struct{ restsUntil, ends machine.Instant }
 
 // Settle is told how many bytes a write made its shard read and write. It comes before End.
@@ -35,33 +39,57 @@ func (p Pass) Settle(bytes int) {
 	if unpaid < leastUnpaidBytes {
 		return
 	}
-	w, name, now := p.writes, p.tenant.name, p.writes.control.m.Now()
-	state := w.probations[name]
-	if state == nil {
-		state = &probation{}
-		w.probations[name] = state
-		w.reviewProbation(name, probationTime)
-	}
-	state.restsUntil, state.ends = max(state.restsUntil, now).Add(time.Duration(unpaid)*restPerByte), now.Add(probationTime)
+	rest := time.Duration(unpaid) * restPerByte
+	p.writes.rest(quota.PayerOf("", p.tenant.name), rest)
+	p.writes.rest(p.credential, rest/2)
 }
 
-func (w *writes) reviewProbation(name string, after time.Duration) {
+func (w *writes) rest(payer quota.Payer, rest time.Duration) {
+	state, now := w.probations[payer], w.control.m.Now()
+	if state == nil {
+		state = &probation{}
+		w.probations[payer] = state
+		w.reviewProbation(payer, probationTime)
+	}
+	state.restsUntil, state.ends = max(state.restsUntil, now).Add(rest), now.Add(probationTime)
+}
+
+func (w *writes) reviewProbation(payer quota.Payer, after time.Duration) {
 	w.control.m.After(after, func() {
-		if left := w.probations[name].ends.Sub(w.control.m.Now()); left > 0 {
-			w.reviewProbation(name, left)
+		if left := w.probations[payer].ends.Sub(w.control.m.Now()); left > 0 {
+			w.reviewProbation(payer, left)
 		} else {
-			delete(w.probations, name)
+			delete(w.probations, payer)
 		}
 	})
 }
 
-// held reports whether a tenant's next write must wait for its costly ones. The end of a write, or the next
+// risk counts a pass's write as under way, or with a sign of -1 as ended.
+func (p Pass) risk(sign int) {
+	if p.tenant.mayRead += sign * p.mayRead; p.mayRead < riskyBytes {
+		return
+	}
+	if p.writes.mayReadBy[p.credential] += sign * p.mayRead; p.writes.mayReadBy[p.credential] == 0 {
+		delete(p.writes.mayReadBy, p.credential)
+	}
+}
+
+// held reports whether a tenant's next write must wait for costly ones. The end of one of its writes, or the next
 // sweep, looks at it again.
 func (w *writes) held(t *tenant, next waiter) bool {
 	if t.mayRead > 0 && t.mayRead+next.MayRead() > mostMayRead {
 		return true
 	}
-	state := w.probations[t.name]
+	if next.MayRead() >= riskyBytes {
+		state := w.probations[next.credential]
+		if w.mayReadBy[next.credential]+next.MayRead() > mostMayRead || state != nil && w.control.m.Now() < state.restsUntil {
+			return true
+		}
+	}
+	if len(w.probations) == 0 {
+		return false
+	}
+	state := w.probations[quota.PayerOf("", t.name)]
 	if state == nil {
 		return false
 	}

@@ -41,11 +41,12 @@ type Writer interface {
 
 // Pass is an admitted write's place in a window.
 type Pass struct {
-	writes  *writes
-	tenant  *tenant
-	cost    Cost
-	mayRead int
-	excess  bool
+	writes     *writes
+	tenant     *tenant
+	credential quota.Payer
+	cost       Cost
+	mayRead    int
+	excess     bool
 	// asked is set if the write is one by which comfort is judged.
 	asked machine.Instant
 }
@@ -62,7 +63,8 @@ type writes struct {
 	// For the other tenants: one lane for small writes, and one for bulk commits.
 	excess, bulk *pacedLane
 
-	probations map[string]*probation // of the tenants that have lately made costly writes
+	probations map[quota.Payer]*probation // of the tenants and credentials that have lately made costly writes
+	mayReadBy  map[quota.Payer]int        // each credential's risky writes that are under way
 
 	waiting   int                 // writes, of all tenants
 	waitingBy map[quota.Payer]int // the same, of each credential that has any
@@ -129,7 +131,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 // End gives the place back. Only the latency of commits is watched.
 func (p Pass) End(committed bool) {
 	w, t, c := p.writes, p.tenant, p.writes.control
-	t.mayRead -= p.mayRead
+	p.risk(-1)
 	if p.excess {
 		t.excess -= p.cost
 		w.excessLane(t).End(p.cost)
@@ -201,8 +203,8 @@ func (w *writes) serve() {
 }
 
 func (w *writes) admit(t *tenant, next waiter) {
-	pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead()}
-	t.mayRead += pass.mayRead
+	pass := Pass{writes: w, tenant: t, credential: next.credential, cost: next.cost, mayRead: next.MayRead()}
+	pass.risk(1)
 	// A tenant that floods or imports must not be protected from itself.
 	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
 		pass.asked = next.asked
@@ -216,9 +218,11 @@ func (w *writes) serveExcess(t *tenant) {
 	t.inExcess = false
 	if w.ready(t) && !t.fits() {
 		next := w.take(t)
-		t.excess, t.mayRead = t.excess+next.cost, t.mayRead+next.MayRead()
+		pass := Pass{writes: w, tenant: t, credential: next.credential, cost: next.cost, mayRead: next.MayRead(), excess: true}
+		pass.risk(1)
+		t.excess += next.cost
 		w.excessLane(t).beginAt(w.excessPace(t), next.cost)
-		next.Admit(Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true})
+		next.Admit(pass)
 	}
 	w.place(t)
 	w.serve()
