@@ -156,7 +156,9 @@ func (t *Turn) Begin(kind Kind, payer quota.Payer) bool {
 	}
 	select {
 	case <-t.granted:
-		runtime.Gosched()
+		if !t.gate.wide { // Behind a wide gate Go's queue is long, and the strangers' one slot would spend all its time in it.
+			runtime.Gosched()
+		}
 		return true
 	case <-t.gone:
 		t.abandon()
