@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,6 +114,43 @@ func TestAFloodOfPingsHoldsBackOnlyItsSender(t *testing.T) {
 		c.send(get(1, "acme"))
 		if batch, refusal := c.receive(); len(batch.GetResponses()) != 1 || batch.Responses[0].GetGet() == nil {
 			t.Errorf("the neighbour got %v and %v", batch, refusal)
+		}
+	}
+}
+
+// The flood's connections each send a write after every few pings, and the neighbour sends a run of writes, each in a frame
+// of its own. If connections merely took turns, the whole flood would be served between any two of the neighbour's.
+func TestAFloodOfPingsWaitsWhileItsNeighbourIsServed(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	const flooders, writes = 128, 101
+	write := func(key string) []byte {
+		commit := &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: key}}}
+		return frames.Wrap(codec.Encode(&pb.RequestBatch{Requests: []*pb.Request{{Body: &pb.Request_Commit{Commit: commit}}}}), false)
+	}
+	for flooder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
+		var flooded atomic.Int64
+		between := make(chan int64, writes)
+		s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+			if request.GetCommit().Ops[0].Key == "flood" {
+				flooded.Add(1)
+			} else {
+				between <- flooded.Swap(0)
+			}
+			return record(nil)
+		}))
+		for range flooders {
+			flood := dialFrames(t, s, flooder)
+			go io.Copy(io.Discard, flood)
+			go flood.Write(slices.Repeat(append(make([]byte, 3*frames.HeaderBytes), write("flood")...), 2000))
+		}
+		await(func() bool { return s.gate.Waiting(gate.Serving) > flooders/2 && flooded.Load() > 20*flooders })
+		must(dialFrames(t, s, neighbour).Write(slices.Repeat(write("neighbour"), writes)))
+		var overtaken []int64
+		for range writes {
+			overtaken = append(overtaken, <-between)
+		}
+		if slices.Sort(overtaken); overtaken[writes/2] > flooders/16 {
+			t.Errorf("the flood of the token %q made %d writes for each of its neighbour's", flooder, overtaken[writes/2])
 		}
 	}
 }
