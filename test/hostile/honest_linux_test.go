@@ -43,6 +43,7 @@ func TestHonestCallersAreNotTakenForAttackers(t *testing.T) {
 	for name, use := range map[string]func(fleet){
 		"400 Go clients":                 fleet.manyClients,
 		"a pool of 600 HTTP connections": fleet.pool,
+		"a pool that is slow to speak":   fleet.slowPool,
 		"large writes and reads at once": fleet.briefExcess,
 		"clients stalled in mid-frame":   fleet.stalledClients,
 		"1,000 strangers beside clients": fleet.strangersBesideClients,
@@ -136,6 +137,15 @@ func (f fleet) pool() {
 	for range 3 {
 		put(strconv.Quote(strings.Repeat("x", 3500)))
 	}
+}
+
+// slowPool is late with its first requests, as a process is that has hundreds of TLS handshakes to make at once.
+func (f fleet) slowPool() {
+	f.together(600, func(int) error {
+		conn := f.connect(f.targets[0].HTTP)
+		time.Sleep(700 * time.Millisecond)
+		return askRoutes(conn, f.tokens["shop"])
+	})
 }
 
 func (f fleet) strangersBesideClients() {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"tidewell.dev/homeport/internal/frames"
@@ -17,7 +18,8 @@ import (
 
 // What gRPC holds, beyond messages.
 const (
-	grpcCallBytes      = 32 << 10 // its goroutines and headers
+	grpcCallBytes      = 32 << 10 // a unary call's goroutine, and the most headers that it can have
+	grpcStreamBytes    = 16 << 10 // a stream's goroutines. It may stay for days, so its headers are counted.
 	messageHeaderBytes = 5
 	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a crumb: a frame of
 	// under crumbBytes. A message of 1 MiB in frames of one byte would take 64.
@@ -158,10 +160,14 @@ func (c *grpcConnection) dataIn(next []byte) (data, crumbs int) {
 // consumed notes that a handler has finished with a message of so many bytes.
 func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0, 0) }
 
-// beginCall counts a call until the function that it returns is called.
-func (c *grpcConnection) beginCall() (end func()) {
+// beginCall counts a call that takes so many bytes, until the function that it returns is called.
+func (c *grpcConnection) beginCall(bytes int) (end func()) {
 	c.change(0, 0, 1)
-	return func() { c.change(0, 0, -1) }
+	c.raw.hold(bytes)
+	return func() {
+		c.change(0, 0, -1)
+		c.raw.hold(-bytes)
+	}
 }
 
 func (c *grpcConnection) change(unread, crumbs, calls int) {
@@ -176,11 +182,11 @@ func (c *grpcConnection) change(unread, crumbs, calls int) {
 	more := c.unread + c.crumbs*frameOverheadBytes - before
 	c.mu.Unlock()
 	c.raw.arrived(more)
-	c.raw.hold(calls * grpcCallBytes)
 }
 
 // countStream is the interceptor of every streaming call.
 func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	defer connectionOf(stream.Context()).beginCall()()
+	headers, _ := metadata.FromIncomingContext(stream.Context())
+	defer connectionOf(stream.Context()).beginCall(grpcStreamBytes + headersBytes(headers))()
 	return handler(service, stream)
 }

@@ -15,6 +15,15 @@ import (
 // parsedHeaderBytes is what a line of headers takes beyond its own bytes. net/http parses them as they arrive.
 const parsedHeaderBytes = 120
 
+func headersBytes(headers map[string][]string) (size int) {
+	for name, values := range headers {
+		for _, value := range values {
+			size += parsedHeaderBytes + len(name) + len(value)
+		}
+	}
+	return size
+}
+
 // httpConnection is a connection to the HTTP port, above any TLS. It counts the headers and the body of the request
 // that is arriving or being served. An answer is charged to its payer, since a handler has it and can refuse it.
 type httpConnection struct {
@@ -74,12 +83,7 @@ func (c *httpConnection) CloseWrite() error {
 
 // handle runs a handler in the connection's turn. Requests that were sent together come out of one read, and take a turn each.
 func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *http.Request) {
-	size := 3 * len(r.RequestURI) // as it came, unescaped, and as parameters
-	for name, values := range r.Header {
-		for _, value := range values {
-			size += parsedHeaderBytes + len(name) + len(value)
-		}
-	}
+	size := 3*len(r.RequestURI) + headersBytes(r.Header) // The path is kept as it came, unescaped, and as parameters.
 	c.raw.handled.Store(true)
 	c.recount(func() { c.headers = size })
 	defer func() {

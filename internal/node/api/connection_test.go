@@ -50,6 +50,8 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record(make([]byte, 100_000)) }))
 	homeport, ctx := pb.NewHomeportClient(dial(t, s)), bearing(t, tenantToken)
 	stream := must(homeport.Exchange(ctx))
+	await(func() bool { return s.connections.known.held.Load() > connectionBytes })
+	quiet := s.connections.known.held.Load()
 	for range 100 {
 		must(homeport.Get(ctx, &pb.GetRequest{Tenant: "acme", Key: "k"}))
 		for _, requests := range [][]*pb.Request{{get(1, "acme")}, {get(2, "rival")}, nil} {
@@ -58,7 +60,7 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 		}
 	}
 	await(func() bool {
-		return s.connections.known.held.Load() == connectionBytes+grpcCallBytes && s.memory.Held() == 0
+		return s.connections.known.held.Load() == quiet && s.memory.Held() == 0
 	})
 }
 

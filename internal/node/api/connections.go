@@ -29,8 +29,9 @@ type connections struct {
 	known, strangers pool
 	evicted          atomic.Uint64
 
-	mu     sync.Mutex
-	opened uint64
+	mu      sync.Mutex
+	opened  uint64
+	roomyAt machine.Instant // when a newcomer last found the strangers' pool under half full
 }
 
 type pool struct {
@@ -85,6 +86,18 @@ func (t *connections) grace() time.Duration {
 	return t.longestAccept * time.Duration(t.strangers.limit*7/8/connectionBytes) / kernelQueue
 }
 
+// sparedUntil returns the end of a newcomer's grace. The lock is held.
+//
+// An application that opens a pool of connections fills the strangers' for a moment too, and with all their handshakes to make it
+// may answer late. So the grace is short only once the pool has been full for half of longestAccept. Until then newcomers wait.
+func (t *connections) sparedUntil() machine.Instant {
+	now := t.now()
+	if t.strangers.held.Load() < t.strangers.limit/2 {
+		t.roomyAt = now
+	}
+	return max(now.Add(t.grace()), t.roomyAt.Add(t.longestAccept/2))
+}
+
 type listener struct {
 	net.Listener
 	table *connections
@@ -107,12 +120,12 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, table: t, closed: make(chan struct{}), sparedUntil: t.now().Add(t.grace())}
+	c := &connection{Conn: accepted, table: t, closed: make(chan struct{})}
 	c.turn = c.newTurn()
 	address, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
 	t.mu.Lock()
 	t.opened++
-	c.number = t.opened
+	c.number, c.sparedUntil = t.opened, t.sparedUntil()
 	t.transfer(c, t.strangers.ownerNamed(address))
 	t.mu.Unlock()
 	c.hold(connectionBytes)

@@ -139,7 +139,7 @@ func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
 		from := connectionOf(ctx)
-		defer from.beginCall()()
+		defer from.beginCall(grpcCallBytes)()
 		var body codec.Frame
 		if err := receive(&body); err != nil {
 			return nil, err

@@ -73,7 +73,7 @@ type Config struct {
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
 	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much
-	// again, and those of strangers a quarter of it.
+	// again or a little more, and those of strangers a quarter of that.
 	MemoryBytes int
 	// TLS secures both protocols. Nil means plain text.
 	TLS *tls.Config
@@ -114,6 +114,9 @@ const (
 	operatorBytes = 32 << 20
 	// readBytes is what a turn holds while it makes the largest page, and the garbage that it leaves.
 	readBytes = 16 << 20
+	// Connections get half as much again of what is beyond smallMemoryBytes, since a large node's fixed costs leave it more to spare.
+	// That is room for 10,000 gRPC streams in a budget of 4 GiB.
+	smallMemoryBytes = 128 << 20
 )
 
 // New returns a server that listens nowhere yet.
@@ -129,7 +132,7 @@ func New(config Config) *Server {
 	if config.Upstream != nil {
 		s.gate = gate.Wide(usage, processors)
 	}
-	s.connections = newConnections(s.gate, usage, s.now, config.MemoryBytes)
+	s.connections = newConnections(s.gate, usage, s.now, config.MemoryBytes+max(0, config.MemoryBytes-smallMemoryBytes)/2)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.crowd.processors = processors
