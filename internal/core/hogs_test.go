@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -40,20 +41,30 @@ func TestATenantThatFillsTheLinkFailsNoOthersFarWrite(t *testing.T) {
 }
 
 func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
-	c := newCluster(t, func(config *core.Config) { config.TenantBytes = 8 << 10 })
-	creation := func(i int) *pb.Request {
-		return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: fmt.Sprintf("%0200d", i), Home: east}}}
-	}
+	const room = 48 // tenants
+	c := newCluster(t, func(config *core.Config) { config.TenantBytes = room * shard.TenantWeight(longName(0)) })
 	made := 0
-	for ; made < 100 && c.do(east, creation(made)).GetError() == nil; made++ {
-		c.Run(200 * time.Millisecond)
+	fill := func(credential string) int {
+		for before := made; ; made++ {
+			var response *pb.Response
+			c.next(east).core.Submit(credential, []*pb.Request{creation(longName(made), east)}, func(r *pb.Response) { response = r.CloneVT() })
+			if c.Run(time.Second); response.GetError() != nil || made > room {
+				equal(c, "the refusal", response.GetError().GetCode(), pb.Code_CODE_QUOTA_EXCEEDED)
+				return made - before
+			}
+		}
 	}
-	if made < 10 || made > 20 {
-		t.Fatalf("%d tenants were made", made)
+	if hog, next := fill("hog"), fill("shop"); hog < room/4 || next < room/8 {
+		t.Errorf("the first credential made %d tenants, and the next %d", hog, next)
+	}
+	for i := range 20 {
+		fill(fmt.Sprint(i))
 	}
 	for _, region := range []pb.Region{east, west} {
-		c.expect(pb.Code_CODE_QUOTA_EXCEEDED, region, creation(made))
-		c.must(region, creation(0))
-		c.must(region, put(creation(0).Tenant(), "k", "1", ""))
+		c.expect(pb.Code_CODE_QUOTA_EXCEEDED, region, creation(longName(made), east))
+		c.must(region, creation(longName(0), east))
+		c.must(region, put(longName(0), "k", "1", ""))
 	}
 }
+
+func longName(i int) string { return fmt.Sprintf("%0200d", i) }

@@ -75,8 +75,9 @@ type Router struct {
 	// These keep one caller from taking the node.
 	intake       intake
 	reads        readQueue
-	passedMemory *quota.Memory // of the requests that other nodes have passed on
-	crossing     *quota.Memory // the bytes of the small writes that are on their way to the other region
+	passedMemory *quota.Memory  // of the requests that other nodes have passed on
+	crossing     *quota.Memory  // the bytes of the small writes that are on their way to the other region
+	createdBytes map[string]int // by credential (newtenants.go)
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -89,7 +90,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
 	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
 	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, paced: map[quota.Payer]*pacing{}}
-	r.crossing = quota.NewMemory(crossingBytes)
+	r.crossing, r.createdBytes = quota.NewMemory(crossingBytes), map[string]int{}
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)

@@ -178,21 +178,6 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 	}, limits.WriteWait)
 }
 
-// hasRoomForTenant reports whether a tenant exists already, or would fit in the memory for tenants. Both regions
-// hold every tenant, and a node shares its shards with its cell, so the leader can judge for all the replicas.
-func (r *Router) hasRoomForTenant(s *shard.Shard, name string) bool {
-	if _, epoch := s.Owner(name); epoch != 0 || r.TenantBytes == 0 {
-		return true
-	}
-	held := 0
-	for i := range r.shards {
-		if s := r.shards[i].Load(); s != nil {
-			held += s.TenantBytes()
-		}
-	}
-	return held < r.TenantBytes
-}
-
 // mayPropose checks the lease, and all else that a proposal needs. If it says no, it has dealt with the job.
 func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	standing := r.Lease.Standing()
@@ -206,8 +191,8 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case !r.hasRoom(j):
-	case request.GetCreateTenant() != nil && !r.hasRoomForTenant(s, request.Tenant()):
-		r.refuse(j, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "node %s holds as many tenants as its memory allows; have an operator add memory or nodes", r.m.Self().Name))
+	case !r.hasRoomForTenant(j, s):
+		r.refuse(j, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that node %s has memory for; have an operator add memory or nodes", r.m.Self().Name))
 	case needsLink && !r.Mirror.Linked(s.ID):
 		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
 	case r.m.Now() >= j.deadline:

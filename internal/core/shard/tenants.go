@@ -108,8 +108,8 @@ func (s *shownTenants) row(name string) *row {
 // census counts a shard's tenants.
 type census struct{ all, owned, away, bytes int }
 
-// tenantBytes is the memory that a tenant takes besides its name: its row, and its places in the two indexes.
-const tenantBytes = 224
+// TenantWeight returns the memory that a tenant takes: its name, its row, and its places in the two indexes.
+func TenantWeight(name string) int { return len(name) + 224 }
 
 // TenantBytes returns the memory that the shard's tenants take.
 func (s *Shard) TenantBytes() int { return s.tenants.bytes }
@@ -118,7 +118,7 @@ func (c *census) add(name string, r *row, here pb.Region, n int) {
 	if name == unborn || !r.exists() {
 		return
 	}
-	c.all, c.bytes = c.all+n, c.bytes+n*(tenantBytes+len(name))
+	c.all, c.bytes = c.all+n, c.bytes+n*TenantWeight(name)
 	if r.owner == here {
 		c.owned += n
 		if r.home != here {

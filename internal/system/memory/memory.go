@@ -62,7 +62,7 @@ func Store(budget Bytes) Bytes {
 func Callers(budget Bytes) Bytes { return budget / 8 }
 
 // Tenants is the most that the tenants of a node's shards may take. Every one of them is kept in memory.
-func Tenants(budget Bytes) Bytes { return budget / 8 }
+func Tenants(budget Bytes) Bytes { return budget / 6 }
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //
