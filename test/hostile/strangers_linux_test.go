@@ -103,6 +103,7 @@ func (a *assault) pump(address string, sent []byte) {
 	if conn == nil {
 		return
 	}
+	defer conn.Close()
 	a.attackers.Go(func() { _, _ = io.Copy(io.Discard, conn) })
 	for {
 		if _, err := conn.Write(sent); err != nil {
