@@ -31,7 +31,7 @@ Go has no priorities, and [earlier attempts](one-leader-a-cell.md) to fake them 
 | A second process for the lease | Not built, since one was enough. It would need the directory's Raft group, and so a log and a store of its own |
 
 The chosen rule needs nobody to be scheduled first: once the loop is late, every caller stops itself within one request, and the queue empties. It costs a
-reading of the clock, sets no rate, and does nothing while the process keeps up. It also covers the witness's HTTP port, and handshakes on the peers' port.
+reading of the clock, sets no rate, and does nothing while the process keeps up. It also covers the witness's HTTP port. For handshakes on the peers' port it [was not enough](what-got-past-the-gate.md).
 
 | With 300 connections that pipeline requests | Before | After |
 |---|---|---|

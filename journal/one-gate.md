@@ -41,7 +41,7 @@ All of this ran on six cores of a 32-core machine that had a load of 35 to 100 f
 | Pings; routes; large commits; commits of tiny operations | 12, 5, 37 and 7 ms | **129, 100, 111 and 60 ms** |
 
 The last row is the price of having no rates: four flooded nodes then want all six cores. With only one node flooded by 300 connections of pings, writes there took 2 to 40 ms.
-Under the pings the slowest requests take seconds, both before and after. The attack also puts gigabytes in the kernel's socket buffers, and we did not find out which is the cause. No node passed 487 MiB in any run.
+Under the pings the slowest requests take seconds, both before and after. The attack also puts gigabytes in the kernel's socket buffers, and we did not find out which is the cause. ([It was the test.](what-got-past-the-gate.md#the-slow-neighbour)) No node passed 487 MiB in any run.
 
 Bad content types and long waits do not fill a node within the three seconds of an attack, so each has a test of its own. 100,000 answered requests kept 33 MB before, and under 2 now.
 
@@ -61,7 +61,7 @@ A change of under a tenth could not be told from this noise. In a profile the ga
 
 - *That slots alone keep Go's queue short.* With one thread, no slot is ever found taken, so 300 flooding goroutines each ran for their 10 ms, and a write took 430 ms until the node added threads. A turn now
   yields while it holds its slot if many goroutines are runnable, and the others then queue at the gate. The slowest of 40 writes took 40 ms.
-- *That the pause came from other processes.* Halving the slots when the gate's own timer is late was built for that, and did not mend it. It stayed, since it is the only sign of a machine that is short of processors. Its gain was not told from the noise.
+- *That the pause came from other processes.* Halving the slots when the gate's own timer is late was built for that, and did not mend it. It stayed, since it is the only sign of a machine that is short of processors. Its gain was not told from the noise, and it was [later removed](what-got-past-the-gate.md#the-slow-neighbour).
 - *That the neighbour was slow because the node had lowered its number of threads.* We gave it all of them whenever callers kept every one busy. Writes under routes, large commits and tiny operations went from 100, 111 and 60 ms
   to 81, 97 and 46, which is within the noise, so it was not kept.
 - *That the router's runs of reads could end after a millisecond.* On a slow machine that made one read to a run, and the simulator's recovery test missed reads. A run may now work for as long as the last one waited.

@@ -195,7 +195,8 @@ func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
 	return a
 }
 
-// watch repeats a bystander's request throughout the attack. It shows the latency, and does not judge it.
+// watch repeats a bystander's request throughout the attack. It shows the latency, and does not judge it: the
+// bystanders share this process with thousands of attackers, and can wait for one of its threads for longer than for the node.
 func (a *assault) watch(t *testing.T, what string, try func(round int) error) {
 	var waits []time.Duration
 	for end := time.Now().Add(leastTime); len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
