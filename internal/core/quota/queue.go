@@ -108,8 +108,12 @@ type turn struct {
 type turns []*turn
 
 // first returns the payer of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
+//
+// After mostLooks it settles for one whose rank may have risen. A caller who names 30,000 tenants has them all share
+// the account's cells, so their ranks keep rising together, and to look them all up each time would take the whole node.
 func (h *turns) first(rankOf func(Payer) float64) Payer {
-	for range len(*h) - 1 {
+	const mostLooks = 8
+	for range min(len(*h)-1, mostLooks) {
 		top := (*h)[0]
 		top.rank = max(top.rank, rankOf(top.payer))
 		if heap.Fix(h, 0); top.index == 0 {

@@ -140,3 +140,19 @@ func TestABacklogIsAnOverloadOnlyIfItKeepsGrowing(t *testing.T) {
 		}
 	}
 }
+
+// Payers share the account's cells. So when there are very many, each charge raises the ranks of others that wait.
+func TestFindingWhoseTurnItIsDoesNotLookAtEveryPayer(t *testing.T) {
+	var waiting turns
+	for i := range 10_000 {
+		waiting.Push(&turn{arrival: uint64(i)})
+	}
+	looks := 0
+	waiting.first(func(Payer) float64 {
+		looks++
+		return 1
+	})
+	if looks > 100 {
+		t.Errorf("it looked at %d", looks)
+	}
+}
