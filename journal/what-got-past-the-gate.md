@@ -16,6 +16,7 @@ machine whose load was 40 to 120, so trust only the large ratios.
 | gRPC calls that are reset, or left unread, on 600 connections | Closing a connection closed its account, but its calls still waited for their turns, and a flood is served last | A turn stops waiting when its caller has gone | 1,007 MiB | 177 MiB |
 | Forwarded writes just under 32 KiB, at 200 Mbit/s | Small writes crossed in the order of their arrival, with no bound | The bytes under way are shared out as memory is | 69 of a neighbour's 184 requests failed | None |
 | Creating tenants without end | Every tenant is in memory, and nothing counted them | A sixth of the budget, of which a credential gets a share | 552 MiB, for good | 254 MiB |
+| Reads that each name a new tenant | The fair queue looked up every waiting payer whose rank had risen. Thousands of payers share the account's cells, so all had, at every step | It looks up eight at most | A neighbour's p50 was 80 to 130 ms for a minute after the attack | 13 ms in the next 3 s, and then 3 ms |
 | Costly writes spread over 500 tenants (ours, in simulated time) | The bound and the rest were for each tenant | They also hold for each credential, for writes that may read 64 KiB | 3,648 of the others' 4,000 writes were shed | None |
 | Unread answers at a gateway | Each stranger's turn went to the back of Go's long queue, holding the strangers' one slot | At a gateway the slot passes straight on | New connections waited for 12 s | 0.2 to 0.6 s at the median, and 2.8 s at worst |
 
