@@ -43,13 +43,20 @@ And a dead gateway on a machine of its own fails many machines' callers. The sam
 
 We kept the three threads and the answers that leave with their round, and did not measure them apart. We left the gap toward the gateway at 2 ms, since a quiet process's writes leave at once in any case.
 
-## Plain HTTP collapsed three times
+## Plain HTTP collapsed three times, and still misses
 
 1. **With net/http's client** the generator fell behind, and took 31 cores where our own pool later took 9. The generator now writes each request itself, on a pooled connection. On one cell write p99 was then 31 ms.
 2. **That pool opened a connection for each request that found none free.** At full size a cold gateway's first tenth of a second started thousands. One machine opened 100,000 in ten seconds and spent 86% of its time in the kernel, and 57 to 81% of the requests
    were missed. The pool now opens one at a time. Real pools that grow without a bound would do the same, so [gateway.md](../docs/gateway.md) warns of it.
 3. **The gate of a node** halves its slots whenever its own watch is late, to keep a processor for the lease. A gateway shares its machine with applications, so it is always late, and came down to one slot. At full size 14% were missed.
    On four busy cores a gateway that was offered 18,000 reads a second served 11,100, with a second of queue; with more threads, 11,400; with fixed slots, all of them. A gateway has no lease, so its gate is now wide.
+
+**After all three it still misses at full size.** A request over plain HTTP takes some 115 µs of the generator and 60 to 80 µs of its gateway, on the same eight cores. The machine with the busiest tenant must send about 47,000 a second, and cannot.
+In the run that we looked into, that machine and several others fell behind at once, and 111 of the 192 processes missed nothing. A process that falls five seconds behind then times out on every connection, and gets next to nothing done.
+The nodes were not the limit. We did not find out how much of this is the gateway's doing and how much the generator's.
+
+**A mistake of ours.** One run reported 33,514 wrong answers. Its generators on one machine had started while the run before was still writing to their tenants. All the wrong answers were on that machine, and all that were described were gaps
+in an order, which is how somebody else's writes look. That set of runs was discarded, and the next was started with its runs kept apart.
 
 **Tenants' own tokens cost little.** With plain HTTP through 12 gateways a region, one token gave write p99 of 53 ms on 3.6 server cores, and 10,000 tenants' tokens 55 ms on 3.6. Both runs were short of processors on the load machines, and were made before the nodes had their gate.
 
