@@ -82,14 +82,23 @@ func (r *Router) receive(j *job) {
 		r.refuse(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", r.m.Self().Name))
 		return
 	}
-	reply := j.reply
+	// A job that expires while it waits stays in the queue, so it keeps its memory until it comes up. Otherwise a flood's
+	// next job would take that memory, and the queue would grow without limit.
+	reply, queued := j.reply, !r.intake.enter()
 	j.reply = func(a *routerpb.Answer) {
-		r.passedMemory.Release(held)
+		if !queued {
+			r.passedMemory.Release(held)
+		}
 		reply(a)
 	}
-	if r.intake.enter() {
+	if !queued {
 		r.advance(j)
-	} else {
-		r.intake.wait(held.Payer, func() { r.advance(j) })
+		return
 	}
+	r.intake.wait(held.Payer, func() {
+		if queued = false; j.answered() {
+			r.passedMemory.Release(held)
+		}
+		r.advance(j)
+	})
 }
