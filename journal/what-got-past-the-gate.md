@@ -17,6 +17,7 @@ machine whose load was 40 to 120, so trust only the large ratios.
 | Forwarded writes just under 32 KiB, at 200 Mbit/s | Small writes crossed in the order of their arrival, with no bound | The bytes under way are shared out as memory is | 69 of a neighbour's 184 requests failed | None |
 | Creating tenants without end | Every tenant is in memory, and nothing counted them | A sixth of the budget, of which a credential gets a share | 552 MiB, for good | 254 MiB |
 | Reads that each name a new tenant | The fair queue looked up every waiting payer whose rank had risen. Thousands of payers share the account's cells, so all had, at every step | It looks up eight at most | A neighbour's p50 was 80 to 130 ms for a minute after the attack | 13 ms in the next 3 s, and then 3 ms |
+| The same for a minute | A passed request that expired in the loop's queue gave up its memory but not its place, so the queue grew without limit | It keeps its memory until it has left the queue | 663 MiB, elections, and 234 of 3,662 requests failed | 295 MiB, and none of 9,012 |
 | Costly writes spread over 500 tenants (ours, in simulated time) | The bound and the rest were for each tenant | They also hold for each credential, for writes that may read 64 KiB | 3,648 of the others' 4,000 writes were shed | None |
 | Unread answers at a gateway | Each stranger's turn went to the back of Go's long queue, holding the strangers' one slot | At a gateway the slot passes straight on | New connections waited for 12 s | 0.2 to 0.6 s at the median, and 2.8 s at worst |
 
@@ -50,10 +51,11 @@ cut off, and refused at once instead of passing the read on. A node that is real
 ## Wrong guesses
 
 - *That the neighbour was slow because a node with two threads has none free to poll the network.* A third thread changed nothing that we could measure, and was not kept.
+- *That ten seconds of an attack show whether it is mended.* The reads of new tenants had a second cause, which took 40 s to show. The attacks in `test/hostile` last for three.
 - *That a bound on tenants was enough.* The attacker filled it, and then not even an admin could create one. Hence the share for each credential, which is weak: a leader counts only what it has proposed since it started.
 - *That a pool was no longer crowded some seconds after it was last full.* An honest burst that came just after another then got the short grace. How full the pool is now says the same with no timer.
 
 ## Not done
 
 A request's work on the loop after its start is still in no account, nor is the system call that sends an answer, which was a third of a node's time under the pings. The kernel's socket buffers are still outside the
-budget: large messages wait there by design, so to charge for them would close honest connections. The main job was not timed again. [security.md](../docs/security.md#not-defended) lists what is open.
+budget: large messages wait there by design, so to charge for them would close honest connections. The queue of reads for other nodes also keeps the place of a request that has expired; no attack has grown it. The main job was not timed again, and `BenchmarkHTTPGet` took 19 to 22 µs both before and after. [security.md](../docs/security.md#not-defended) lists what is open.
