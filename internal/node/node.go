@@ -74,7 +74,10 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	var running *core.Core
-	p.Call(func() { running, err = n.startCore(p) })
+	err = p.Begin(func() (err error) {
+		running, err = n.startCore(p)
+		return err
+	})
 	if err != nil {
 		p.Close(func() {})
 		return err

@@ -2,6 +2,7 @@ package process
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"time"
 
@@ -66,6 +67,17 @@ func (l *loop) Soon(f func()) { l.post(event{run: f}) }
 
 // Call runs f on the loop and waits for it, unless the process closes first.
 func (l *loop) Call(f func()) { l.call(f, true) }
+
+// Begin is Call for what sets the process up. If that fails, the loop ends there and then, so that no timer or message
+// finds the parts half made. All that is left to do is Close.
+func (l *loop) Begin(f func() error) (err error) {
+	l.Call(func() {
+		if err = f(); err != nil {
+			runtime.Goexit()
+		}
+	})
+	return err
+}
 
 func (l *loop) call(f func(), forCallers bool) {
 	done := make(chan struct{})

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -178,5 +179,17 @@ func BenchmarkTimer(b *testing.B) {
 			}
 			b.ReportMetric(float64((b.Elapsed()/time.Duration(b.N) - d).Microseconds()), "µs-late")
 		})
+	}
+}
+
+func TestNothingRunsAfterAFailedBeginning(t *testing.T) {
+	s, failure, ran := start(t, "a", machine.East), errors.New("the disk cannot be opened"), false
+	err := s.Begin(func() error {
+		s.After(0, func() { ran = true })
+		return failure
+	})
+	s.Call(func() { ran = true })
+	if s.close(); !errors.Is(err, failure) || ran {
+		t.Fatalf("the error is %v, and the loop ran on: %v", err, ran)
 	}
 }
