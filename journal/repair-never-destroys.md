@@ -119,6 +119,12 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 - A replica whose manifests had been deleted passed for an empty one, and dropped its log.
 - Worst, a log whose oldest file had been deleted had no gap, so the watermark proved the disk current. With one other node behind, 50 acknowledged writes were lost with no alarm.
   The log now records which segments it has retired.
+- A log of one segment had its secret only in the first record, so one bit there made every entry unreadable. The secret is now also in a file of its own.
+  A second record in the segment would have shared the first one's sector, and a second segment would have been retired in time.
+- A segment that could not be opened or synced stopped the node at every start. After an I/O error it is now a gap. Any other error, such as a missing permission, still stops the node,
+  since it would hit every segment of a sound log.
+- Sectors that could not be read at one start passed for the log's end, and the next segment made that end final. A read error there is now a gap, and a later start reads past the end.
+  It does not put those entries back in its log, where they could override what the node has acknowledged since. It offers them to replicas that have a gap.
 
 ## What is left
 
@@ -130,8 +136,8 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 - A replica whose index is damaged in both copies does not supply the values that only that part of the index locates.
 - The search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
 - A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
-- A node with a single log file has the log's secret only in that file's first record. Damage there costs its whole log.
-- If the last sectors of a log cannot be read at one start, later starts do not read them either. This and the last lose writes only if no other node has them intact.
-- A node does not start if it cannot open or sync a segment of its log, even one that it no longer needs.
+- Entries at the end of a log that cannot be read at one start never return to that log. Later starts offer them to fill another replica's gap, but only if the group's log has
+  not changed since and has no later gap. So they are lost if no other node has them, or a later entry, intact. A last segment that reads without error and has no intact record is deleted.
+- A node stops if it cannot delete a damaged segment of its log, once it no longer needs it.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.

@@ -63,6 +63,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestALogWhoseOldestFileIsGoneIsNotCurrent"},
 	},
 	{
+		"repair: take a read error for the end of the log",
+		[]edit{{"replica/replay.go", "next == nil && !whole,", "false && !whole,"}},
+		catcher{"internal/core/replica", "TestAnEndThatCannotBeReadIsAGap"},
+	},
+	{
+		"repair: offer entries that were cut off, although the log has changed since",
+		[]edit{{"replica/replay.go", "delete(r.cutOff, id)", "_ = id"}},
+		catcher{"internal/core/replica", "TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly"},
+	},
+	{
 		"repair: leave the Raft logs out of the search for a document",
 		[]edit{{"shard/rebuild.go", "r.offerProposal(proposal)", "_ = proposal"}},
 		catcher{"internal/core", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},

@@ -29,7 +29,8 @@ import (
 // the log happened to end where it begins.
 //
 // The first record holds the secret, and so is seeded with the segment's number instead. No payload can
-// lie at the start of a file. All segments hold the same secret, so damage to that record costs no other.
+// lie at the start of a file. All segments hold the same secret, and so does a file beside them, since
+// there may be only one segment. So damage to that record costs no other.
 // A process never appends to a segment that an earlier one began.
 type logStore struct {
 	fs           vfs.FS
@@ -90,6 +91,14 @@ func (s *segment) seedAt(offset uint32) uint64 {
 	return s.salt
 }
 
+// close allows for a file that has yet to be created, or could not be opened.
+func (s *segment) close() error {
+	if s.file == nil {
+		return nil
+	}
+	return s.file.Close()
+}
+
 // location is where a record is.
 type location struct{ segment, offset, size uint32 }
 
@@ -101,6 +110,22 @@ type write struct {
 
 func (s *logStore) path(number uint32) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d.log", number))
+}
+
+// secretFile holds the secret (8) and its checksum (8).
+const secretFile = "SECRET"
+
+func (s *logStore) readSecret() (secret uint64, found bool) {
+	data, err := durable.ReadFile(s.fs, s.fs.PathJoin(s.dir, secretFile))
+	if err != nil || len(data) != 16 || binary.LittleEndian.Uint64(data[8:]) != xxh3.Hash(data[:8]) {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(data), true
+}
+
+func (s *logStore) writeSecret() error {
+	data := binary.LittleEndian.AppendUint64(nil, s.secret)
+	return durable.WriteFile(s.fs, s.fs.PathJoin(s.dir, secretFile), binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)))
 }
 
 // writeEntry also records the term of the entry before, by which a start can tell what a fragment follows. See gap.go.
@@ -237,7 +262,7 @@ func (s *logStore) keepAsSpares(retired []*segment, most int) error {
 	s.spares = append(s.spares, retired...)
 	for ; len(s.spares) > most; s.spares = s.spares[1:] {
 		oldest := s.spares[0]
-		if err := errors.Join(oldest.file.Close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
+		if err := errors.Join(oldest.close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
 			return err
 		}
 	}
@@ -247,9 +272,7 @@ func (s *logStore) keepAsSpares(retired []*segment, most int) error {
 func (s *logStore) close() (err error) {
 	for _, segments := range [][]*segment{s.spares, s.retired, s.segments} {
 		for _, seg := range segments {
-			if seg.file != nil {
-				err = errors.Join(err, seg.file.Close())
-			}
+			err = errors.Join(err, seg.close())
 		}
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +33,8 @@ type replay struct {
 	gaps   int
 	// retired is the last segment that the log says it can do without.
 	retired uint32
+	// cutOff has entries that lie past the end of a segment. See readCutOff.
+	cutOff map[GroupID]*fragment
 }
 
 // replayed is what the log has of one group. The oldest segment may begin in the middle of it, before any head.
@@ -60,9 +63,18 @@ type segmentStart struct {
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
 	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), erased: map[GroupID][]slot{}}
-	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}}
+	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID]*fragment{}}
+	spare, found := s.readSecret()
+	if found {
+		s.secret = spare
+	}
 	if err := r.readSegments(); err != nil {
 		return nil, nil, errors.Join(err, s.close())
+	}
+	if !found || spare != s.secret {
+		if err := s.writeSecret(); err != nil {
+			logger.Warn("the log's secret has no spare copy until the next start", "error", err)
+		}
 	}
 	last := &segment{}
 	if len(s.segments) > 0 {
@@ -76,6 +88,9 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	logs := map[GroupID]*raftLog{}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		logs[id] = r.groups[id].log(id, s)
+		if f := r.cutOff[id]; f != nil {
+			logs[id].abandoned = []*fragment{f}
+		}
 	}
 	return s, logs, nil
 }
@@ -114,8 +129,12 @@ func (r *replay) readSegments() error {
 	starts := map[uint32]*segmentStart{}
 	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
 		file, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified) // one that is missing is all gap
-		if err != nil {
-			return err
+		if err != nil && !diskFault(err) {
+			return refused(err)
+		} else if err != nil {
+			r.logger.Error("a segment of the log cannot be opened", "error", err)
+			s.segments = append(s.segments, &segment{number: number})
+			continue
 		}
 		s.segments = append(s.segments, &segment{number: number, file: file})
 		if starts[number] = readStart(file, number); starts[number] != nil {
@@ -137,6 +156,21 @@ func (r *replay) readSegments() error {
 	return nil
 }
 
+// diskFault reports whether an error comes of damage to a file or to its name. Any other says nothing of what the file
+// holds, and would hit every segment alike.
+func diskFault(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ELOOP)
+}
+
+// refused tells the operator what to do about an error that is no disk fault.
+func refused(err error) error {
+	if noRoom(err) {
+		return err // explain has better advice
+	}
+	return fmt.Errorf("the log cannot be used; delete nothing, but check the files' owner and permissions, the limit on open files and "+
+		"the file system, and start the node again (see docs/runbooks/damaged-data.md): %w", err)
+}
+
 func readStart(file vfs.File, number uint32) *segmentStart {
 	data := make([]byte, 64)
 	n, _ := file.ReadAt(data, 0) // the checksum says whether that was enough
@@ -151,10 +185,10 @@ func readStart(file vfs.File, number uint32) *segmentStart {
 // readSegment replays a segment. The start of the next, if that could be read, says where it ends.
 func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error {
 	data, whole, err := readAndSync(seg.file)
-	if err != nil {
-		return err
+	if err != nil && !diskFault(err) {
+		return refused(err)
 	}
-	reach := searchBytes
+	all, reach := data, searchBytes
 	if next != nil {
 		data, reach = data[:min(len(data), int(next.sizeBefore))], len(data)
 	}
@@ -175,12 +209,44 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 		}
 		seg.size += at.size
 	}
-	if next != nil && seg.size < next.sizeBefore {
+	r.readCutOff(seg, all, uint32(len(data)))
+	switch {
+	case err != nil, next == nil && !whole, next != nil && seg.size < next.sizeBefore:
 		r.noteGap(seg)
-	} else if last && seg.size == 0 && whole {
+	case last && seg.size == 0:
 		return r.store.removeLast()
 	}
 	return nil
+}
+
+// readCutOff collects the entries past a segment's end. An earlier start could not read them, and so put the end before them.
+//
+// The node has gone on without them, so they never return to its log. They only fill other replicas' gaps, for which an index
+// and a term say whether they are the right ones. Another history may use the same terms, so they are forgotten
+// as soon as the group's log is seen to have changed since.
+func (r *replay) readCutOff(seg *segment, data []byte, offset uint32) {
+	for {
+		body := openRecord(data[offset:], seg.seedAt(offset))
+		if body == nil {
+			return
+		}
+		at, d := location{seg.number, offset, uint32(recordHeader + len(body))}, decoder{rest: body}
+		offset += at.size
+		switch kind, id := d.number(), GroupID(d.number()); kind {
+		case recordClear, recordErase:
+			return // what follows may be of another history
+		case recordEntry:
+			e, termBefore, f := d.entry(d.number()), d.number(), r.cutOff[id]
+			if d.bad {
+				return
+			}
+			if f == nil || f.last() != (position{termBefore, e.GetIndex() - 1}) {
+				f = &fragment{first: e.GetIndex(), termBefore: termBefore}
+				r.cutOff[id] = f
+			}
+			f.slots, f.entries = append(f.slots, slot{e.GetTerm(), at}), append(f.entries, e)
+		}
+	}
 }
 
 // errSenseless is a bug, and no damage.
@@ -188,6 +254,7 @@ var errSenseless = errors.New("a record of the log passes its checksum and makes
 
 func (r *replay) noteGap(seg *segment) {
 	r.gaps, r.store.lastGap = r.gaps+1, max(r.store.lastGap, seg.number)
+	clear(r.cutOff) // any log may have changed in the gap
 	r.logger.Error("the log is damaged; reading on past the damage", "file", r.store.path(seg.number), "offset", seg.size)
 }
 
@@ -215,7 +282,11 @@ func nextIntact(data []byte, salt uint64, reach int) int {
 
 // readAndSync makes what it reads durable: a process that was killed may have left it in the cache.
 // It returns zeros for the sectors that the disk fails to read, and reports whether there were none.
+// If only the sync fails, it returns the data too.
 func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
+	if file == nil {
+		return nil, false, syscall.EIO // it could not be opened
+	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, false, err
@@ -236,6 +307,9 @@ func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
 func (r *replay) apply(body []byte, at location) (ok bool) {
 	d := decoder{rest: body}
 	kind, id := d.number(), GroupID(d.number())
+	if kind == recordEntry || kind == recordClear || kind == recordErase {
+		delete(r.cutOff, id)
+	}
 	switch kind {
 	case recordStart:
 		return !d.bad
