@@ -347,7 +347,7 @@ var mutants = []mutant{
 		"wipe a shard before its snapshot is whole",
 		[]edit{{"shard/staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
 			c.deleteRange(c.span())
-			c.tenants.reload(&c.source, c.shard.ID, c.here)
+			c.openBank()
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
 		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
 	},
