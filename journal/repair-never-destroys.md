@@ -126,10 +126,24 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 - Sectors that could not be read at one start passed for the log's end, and the next segment made that end final. A read error there is now a gap, and a later start reads past the end.
   It does not put those entries back in its log, where they could override what the node has acknowledged since. It offers them to replicas that have a gap.
 
+## An entry that is lost in all three logs
+
+The same review flipped a bit in one entry on all three disks. The 40 acknowledged writes after it were intact everywhere, and were dropped and then written over.
+They cannot simply be applied: a condition, a sequence number or a quota in any of them may have depended on the lost entry, so they could get other answers than their clients were given.
+
+A replica now copies such entries to a file in `given-up/` before it goes on. We thought of holding back the log's trimming instead, but all groups share the log, so the disk would fill.
+For the same reason a disk that refuses the file does not hold the shard up. The node keeps the entries in memory and tries again.
+
+This saves the bytes, and does not bring the writes back. We would next file them in the ledger, as stranded writes are: the leader would decode each entry that was given up, and propose
+its writes as ledger items, keyed by the entry's term and index so that three replicas file them once. They would be marked as having an unknown outcome, and an operator could replay them.
+Where the other region has the lost entry's writes, the shard should be re-seeded from there first, so that only what had not crossed the link is filed. Neither is built.
+
 ## What is left
 
-- An entry that is damaged in all three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported. Nothing combines the three copies' remains,
+- An entry that is damaged in all three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported, and they are kept in a file that no command reads yet. Nothing combines the three copies' remains,
   or takes the write from the other region.
+- Entries beyond a gap are copied only when they are given up. While a replica still waits for an answer, other groups' writes can trim their segments, and a crash then loses them on that node.
+  So does a restart while the disk has no room for the file.
 - A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, or if both copies of its index are damaged on all three, even in different pages.
   Nothing is deleted then, but nothing merges the three. [An operator can have it re-seeded](../docs/runbooks/damaged-data.md), which gives up the writes that had not crossed the link.
 - It stops too if its only sound replicas have been erased for missing restarts and the log has been trimmed, and a rejoin stops if a stranded entry is lost on all three.

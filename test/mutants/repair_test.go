@@ -92,6 +92,11 @@ var repairMutants = []mutant{
 		[]edit{{"replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))", ""}},
 		catcher{"internal/core/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},
 	},
+	{
+		"repair: forget the entries that a full disk refused",
+		[]edit{{"replica/givenup.go", "h.m.After(givenUpRetry, func() { g.keepGivenUp(entries, func() {}) })", ""}},
+		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom"},
+	},
 }
 
 func init() { mutants = append(mutants, repairMutants...) }

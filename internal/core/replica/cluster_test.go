@@ -63,6 +63,7 @@ type node struct {
 	watermark [WatermarkBytes]byte
 	// logSyncError, if set, is the end of every sync of its log.
 	logSyncError error
+	givenUpError error
 	// unreadable, if set, says which of its files fail every read.
 	unreadable func(path string) bool
 }

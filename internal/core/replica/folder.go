@@ -18,12 +18,13 @@ const diskFormat = 8
 
 // What the data folder holds.
 const (
-	lockFile     = "LOCK"
-	identityFile = "IDENTITY"
-	reserveFile  = "RESERVE"
-	diskNameFile = "copies/NAME" // see watermark.go
-	storeFolder  = "copies/store"
-	logFolder    = "copies/log"
+	lockFile      = "LOCK"
+	identityFile  = "IDENTITY"
+	reserveFile   = "RESERVE"
+	givenUpFolder = "given-up"    // see givenup.go
+	diskNameFile  = "copies/NAME" // see watermark.go
+	storeFolder   = "copies/store"
+	logFolder     = "copies/log"
 )
 
 // identity says whose a data folder is.

@@ -198,7 +198,7 @@ func (g *Group) fillGap() {
 			}
 		})
 	case len(others) == 0 && (len(s.lacking) > 0 || g.placement != nil) || h.Vouched() || g.unplaced():
-		g.dropFragment()
+		g.dropFragment(f)
 	}
 }
 
@@ -251,17 +251,10 @@ func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) 
 			g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
 		}
 	case reply.Leading: // it has all that was ever committed, and will send that
-		g.dropFragment()
+		g.dropFragment(f)
 	default:
 		g.gapSearch.lacking = append(g.gapSearch.lacking, from)
 	}
-}
-
-// dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
-func (g *Group) dropFragment() {
-	f := g.log.fragments[0]
-	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
-	g.log.fragments, g.log.abandoned, g.gapSearch.lacking = g.log.fragments[1:], append(g.log.abandoned, f), nil
 }
 
 func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer func(*replicapb.GapReply)) {

@@ -29,6 +29,9 @@ func (n *node) mount() vfs.FS {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
 			return n.logSyncError
 		}
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/given-up/") {
+			return n.givenUpError
+		}
 		return nil
 	}))
 }
