@@ -67,6 +67,24 @@ Both columns had a worker for each shard with a batch, and the first row had rou
 
 Two small savings came with it. A leader reuses the buffers of its log and of its batches to followers, which it used to grow from nothing in every round. And a checkpoint looks up its pairs 32 at a time. Neither was timed alone.
 
+## Old against new
+
+`81c7fd8` and `2773a0a` ran in turn on each of three sets of machines, with a backlog of 1.43 million events. Both clusters stayed up on the same machines, so the one that ran second (†) had lost part of its page cache, and changed leaders.
+
+| | Before | After |
+|---|---|---|
+| Events a second | 65,000; 62,000†; 62,000 | 80,000†; 58,000; 65,000† |
+| Steady write p99, ms | 12.5; 26.0†; 14.4 | 17.7†; 22.7; 12.6† |
+| Write p99 in the drain, ms | 19.7; 31.2†; 25.5 | 27.4†; 28.7; 32.1† |
+| Over steady | 1.6; 1.2; 1.8 | 1.5; 1.3; 2.5 |
+| Written to a node's disk, MB a second | 34 to 44; mean 39 | 27 to 40; mean 33 |
+| Allocated by a leader, MB a second | 213 to 248 | 141 to 173 |
+
+**These runs do not confirm the prototype's gain in p99, and the target is still missed.** On each set the second run was the slower, whichever build it was, so they cannot show a small difference either way. The ratios under 1.5 come from a bad
+steady state, and not from a good drain. We kept the change for the bytes that it saves, and because most tenants are current sooner. At these rates a cell drains its quarter of 30 million events in 94 to 130 s, but that was not run.
+
+What remains is a trade-off that we did not take. On the faster machines half the rate kept the p99 within 1.3 times the steady one, and would need 180 s or more. To meet both targets, checkpoints have to become cheaper.
+
 ## Wrong guesses
 
 - **The token reads that cross the link.** With the drain paused they all still crossed, and the writes were as fast as ever.
