@@ -131,7 +131,11 @@ notices until the last sound copy has been trimmed. In that case it now damages 
 The same review flipped a bit in one entry on all three disks. The 40 acknowledged writes after it were intact everywhere, and were dropped and then written over.
 They cannot simply be applied: a condition, a sequence number or a quota in any of them may have depended on the lost entry, so they could get other answers than their clients were given.
 
-A replica now copies such entries to a file in `given-up/` before it goes on. We thought of holding back the log's trimming instead, but all groups share the log, so the disk would fill.
+Independent damage hits different bytes of the three copies, so the replicas first try to put the entry together, as they do a stored value. A start keeps the bytes of up to eight damaged records,
+and a replica that cannot fill a gap sends those instead. Each disk salts its checksums, so only the asker's own can judge the result. That also means that the result is a record which this disk once held.
+Our first version kept only what lay between two intact records, and so missed an entry at the end of a segment.
+
+If that fails, a replica copies the later entries to a file in `given-up/` before it goes on. We thought of holding back the log's trimming instead, but all groups share the log, so the disk would fill.
 For the same reason a disk that refuses the file does not hold the shard up. The node keeps the entries in memory and tries again.
 
 This saves the bytes, and does not bring the writes back. We would next file them in the ledger, as stranded writes are: the leader would decode each entry that was given up, and propose
@@ -140,8 +144,8 @@ Where the other region has the lost entry's writes, the shard should be re-seede
 
 ## What is left
 
-- An entry that is damaged in all three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported, and they are kept in a file that no command reads yet. Nothing combines the three copies' remains,
-  or takes the write from the other region.
+- An entry that cannot be put together from the three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported, and they are kept in a file that no command reads yet. Nothing takes the write from the other region.
+  Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
 - Entries beyond a gap are copied only when they are given up. While a replica still waits for an answer, other groups' writes can trim their segments, and a crash then loses them on that node.
   So does a restart while the disk has no room for the file.
 - A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, or if both copies of its index are damaged on all three, even in different pages.

@@ -97,6 +97,11 @@ var repairMutants = []mutant{
 		[]edit{{"replica/givenup.go", "h.m.After(givenUpRetry, func() { g.keepGivenUp(entries, func() {}) })", ""}},
 		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom"},
 	},
+	{
+		"repair: fill a gap with a mended entry of another term",
+		[]edit{{"replica/scraps.go", "want == (position{e.GetTerm(), e.GetIndex()})", "want.index == e.GetIndex()"}},
+		catcher{"internal/core/replica", "TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing"},
+	},
 }
 
 func init() { mutants = append(mutants, repairMutants...) }

@@ -173,6 +173,7 @@ func (l *raftLog) hasGap() bool { return len(l.fragments) > 0 }
 type gapSearch struct {
 	busy    bool
 	lacking []string // nodes that have answered without it
+	scraps  [][]byte // what those sent instead
 	turn    int
 }
 
@@ -243,17 +244,28 @@ func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) 
 	slices.Reverse(reply.Entries)
 	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.TermBefore, reply.Entries); {
 	case found != nil:
-		f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
-		f.termBefore, g.gapSearch.lacking = found.termBefore, nil
-		g.log.join()
-		g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
-		if !g.log.hasGap() {
-			g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
-		}
+		g.extendFragment(from, f, found)
 	case reply.Leading: // it has all that was ever committed, and will send that
 		g.dropFragment(f)
 	default:
 		g.gapSearch.lacking = append(g.gapSearch.lacking, from)
+		if len(reply.Scraps) > 0 {
+			for _, body := range reply.Scraps {
+				g.gapSearch.scraps = append(g.gapSearch.scraps, slices.Clone(body))
+			}
+			g.combineScraps(from, f)
+		}
+	}
+}
+
+// extendFragment puts the entries that were found just before a fragment at its front.
+func (g *Group) extendFragment(from string, f, found *fragment) {
+	f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
+	f.termBefore, g.gapSearch = found.termBefore, gapSearch{turn: g.gapSearch.turn}
+	g.log.join()
+	g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
+	if !g.log.hasGap() {
+		g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
 	}
 }
 
@@ -265,6 +277,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	}
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
+	scraps := g.log.scraps
 	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
 		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.TermBefore, request.Commit)
@@ -275,6 +288,11 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 			for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
 				reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
 				reply.TermBefore = f.termFollowedBy(f.first + uint64(i))
+			}
+		}
+		if len(reply.Entries) == 0 {
+			for _, s := range scraps {
+				reply.Scraps = append(reply.Scraps, s.body())
 			}
 		}
 		return nil

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // loseAnEntry damages one entry in all three logs, and returns the acknowledged values after it once the group has gone on.
@@ -81,5 +83,53 @@ func TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom(t *testing.T)
 	c.Run(time.Minute)
 	for _, n := range c.nodes {
 		n.wantGivenUp(t, later)
+	}
+}
+
+func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {
+	for name, offsets := range map[string][3]uint32{
+		"the data":             {recordHeader + 6, recordHeader + 7, recordHeader + 8},
+		"what names the entry": {recordHeader, recordHeader + 1, recordHeader + 2},
+		"the header":           {0, 8, recordHeader + 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, 3, 1)
+			c.checkpoint()
+			c.write(1)
+			c.settle()
+			index, store, places := c.leader(0).group.log.last().index, c.node("a").host.logs, map[*node]location{}
+			c.write(3)
+			c.settle()
+			for _, n := range c.nodes {
+				places[n] = n.lists[0].group.log.slot(index).at
+			}
+			c.powerCycle(func() {
+				for i, n := range c.nodes {
+					n.file(t, store.path(places[n].segment))[places[n].offset+offsets[i]] ^= 1
+				}
+			})
+			c.mended()
+			c.powerCycle(func() {})
+			c.mended()
+		})
+	}
+}
+
+// The damaged record is whole again with another replica's copy, but a later leader had replaced its entry.
+func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
+	fs := vfs.NewMem()
+	s, l := appendAtAStart(t, fs, 1, 1, 3)
+	at := l.slot(2).at
+	data, _ := fs.UnsafeGetFileDataBuffer(s.path(at.segment))
+	other := slices.Clone(data[at.offset+recordHeader : at.offset+at.size])
+	other[100] ^= 1
+	data[at.offset+200] ^= 1
+	_, l = restartTestLog(t, fs)
+	found := func(id GroupID, want position) bool { return entryAmong(l.scraps, [][]byte{other}, id, want) != nil }
+	if !found(1, position{1, 2}) {
+		t.Fatal("the entry was not put together")
+	}
+	if found(1, position{2, 2}) || found(1, position{1, 3}) || found(2, position{1, 2}) {
+		t.Fatal("it passed for the entry of another term, index or group")
 	}
 }

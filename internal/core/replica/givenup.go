@@ -28,7 +28,7 @@ func (g *Group) dropFragment(f *fragment) {
 	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
 	g.gapSearch.busy = true
 	g.keepGivenUp(slices.Clone(f.entries), func() {
-		g.gapSearch.busy, g.gapSearch.lacking = false, nil
+		g.gapSearch = gapSearch{turn: g.gapSearch.turn}
 		if l, i := g.log, slices.Index(g.log.fragments, f); i >= 0 {
 			l.fragments, l.abandoned = slices.Delete(l.fragments, i, i+1), append(l.abandoned, f)
 		}

@@ -33,6 +33,8 @@ type raftLog struct {
 	state *replicapb.Applied
 	// abandoned are fragments that could not be joined. Other replicas may need them, until this one has caught up.
 	abandoned []*fragment
+	// scraps are damaged records, which may have been this log's. They are kept as long. See scraps.go.
+	scraps []scrap
 	// fragments lie beyond a gap. See gap.go.
 	fragments []*fragment
 	// unreadable is the last entry that Raft has failed to read. A follower that needs it is sent a snapshot.

@@ -25,11 +25,16 @@ func (g *Group) remains(key []byte, sum engine.Checksum) []byte {
 	return nil
 }
 
-// combine returns the value with a checksum that some damaged copies make together, or nil.
-func combine(copies [][]byte, sum engine.Checksum) []byte {
+// hasChecksum returns the test that combine needs for a stored value.
+func hasChecksum(sum engine.Checksum) func([]byte) bool {
+	return func(value []byte) bool { return engine.ChecksumOf(value) == sum }
+}
+
+// combine returns the sound value that some damaged copies of one length make together, or nil.
+func combine(copies [][]byte, sound func([]byte) bool) []byte {
 	for i, a := range copies {
 		for j, b := range copies[:i] {
-			if value := splice(a, b, sum); value != nil {
+			if value := splice(a, b, sound); value != nil {
 				return value
 			}
 			for _, c := range copies[:j] {
@@ -37,7 +42,7 @@ func combine(copies [][]byte, sum engine.Checksum) []byte {
 				for k := range value {
 					value[k] = a[k]&b[k] | b[k]&c[k] | c[k]&a[k]
 				}
-				if engine.ChecksumOf(value) == sum {
+				if sound(value) {
 					return value
 				}
 			}
@@ -70,7 +75,7 @@ const mostSplices = 6
 
 // splice cuts two copies into stretches, at the widest gaps between the bytes in which they differ, and tries
 // every way of taking each stretch from one or the other.
-func splice(a, b []byte, sum engine.Checksum) []byte {
+func splice(a, b []byte, sound func([]byte) bool) []byte {
 	type cut struct{ at, gap int }
 	var cuts []cut
 	for i, last := 0, -len(a); i < len(a); i++ {
@@ -88,7 +93,7 @@ func splice(a, b []byte, sum engine.Checksum) []byte {
 		for i, c := range cuts[:len(cuts)-1] {
 			copy(value[c.at:cuts[i+1].at], [...][]byte{a, b}[choice>>i&1][c.at:])
 		}
-		if engine.ChecksumOf(value) == sum {
+		if sound(value) {
 			return value
 		}
 	}

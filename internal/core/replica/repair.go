@@ -132,7 +132,7 @@ func (g *Group) tendRepair() {
 	if r.damaged = len(known); len(known) == 0 && g.held == nil {
 		*r = repair{}
 		if g.status.Ready {
-			g.log.abandoned = nil
+			g.log.abandoned, g.log.scraps = nil, nil
 			delete(h.logs.erased, g.id)
 		}
 		return
@@ -272,7 +272,7 @@ func (round *repairRound) search() {
 			if own := g.remains(d.Key, d.Checksum); own != nil {
 				round.remains[i] = append(round.remains[i], own)
 			}
-			round.values[i] = combine(round.remains[i], d.Checksum)
+			round.values[i] = combine(round.remains[i], hasChecksum(d.Checksum))
 		}
 		if missing, damage := round.missing(); rebuild != nil {
 			for i, value := range rebuild(damage) {

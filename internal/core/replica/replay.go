@@ -35,6 +35,9 @@ type replay struct {
 	retired uint32
 	// cutOff has entries that lie past the end of a segment. See readCutOff.
 	cutOff map[GroupID]*fragment
+	// scraps are oldest first. Those before a group's firstScrap may be of another history.
+	scraps     []scrap
+	firstScrap map[GroupID]int
 }
 
 // replayed is what the log has of one group. The oldest segment may begin in the middle of it, before any head.
@@ -63,7 +66,7 @@ type segmentStart struct {
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
 	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), erased: map[GroupID][]slot{}}
-	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID]*fragment{}}
+	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID]*fragment{}, firstScrap: map[GroupID]int{}}
 	spare, found := s.readSecret()
 	if found {
 		s.secret = spare
@@ -88,6 +91,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	logs := map[GroupID]*raftLog{}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		logs[id] = r.groups[id].log(id, s)
+		logs[id].scraps = r.scraps[r.firstScrap[id]:]
 		if f := r.cutOff[id]; f != nil {
 			logs[id].abandoned = []*fragment{f}
 		}
@@ -200,6 +204,7 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 				break
 			}
 			r.noteGap(seg)
+			r.keepScrap(data[seg.size:][:skip], seg.salt)
 			seg.size += uint32(skip)
 			continue
 		}
@@ -208,6 +213,9 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 			return fmt.Errorf("%w: %s at byte %d", errSenseless, r.store.path(seg.number), at.offset)
 		}
 		seg.size += at.size
+	}
+	if next != nil {
+		r.keepScrap(data[seg.size:], seg.salt)
 	}
 	r.readCutOff(seg, all, uint32(len(data)))
 	switch {
@@ -309,6 +317,9 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	kind, id := d.number(), GroupID(d.number())
 	if kind == recordEntry || kind == recordClear || kind == recordErase {
 		delete(r.cutOff, id)
+	}
+	if kind == recordClear || kind == recordErase {
+		r.firstScrap[id] = len(r.scraps)
 	}
 	switch kind {
 	case recordStart:

@@ -1748,7 +1748,9 @@ type GapReply struct {
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Leading bool     `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The term of the entry before the oldest of them, or zero if that is not known.
-	TermBefore    uint64 `protobuf:"varint,3,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	TermBefore uint64 `protobuf:"varint,3,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	// If there are no entries, the bodies of damaged records of the log, one of which may be the entry's.
+	Scraps        [][]byte `protobuf:"bytes,4,rep,name=scraps,proto3" json:"scraps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1804,13 @@ func (x *GapReply) GetTermBefore() uint64 {
 		return x.TermBefore
 	}
 	return 0
+}
+
+func (x *GapReply) GetScraps() [][]byte {
+	if x != nil {
+		return x.Scraps
+	}
+	return nil
 }
 
 var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescriptor
@@ -1956,12 +1965,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"tail_index\x18\a \x01(\x04R\ttailIndex\x12\x1f\n" +
 	"\vterm_before\x18\b \x01(\x04R\n" +
 	"termBefore\x12(\n" +
-	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\"_\n" +
+	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\"w\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
 	"\vterm_before\x18\x03 \x01(\x04R\n" +
-	"termBeforeB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
+	"termBefore\x12\x16\n" +
+	"\x06scraps\x18\x04 \x03(\fR\x06scrapsB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_core_replica_replicapb_replica_proto_rawDescOnce sync.Once

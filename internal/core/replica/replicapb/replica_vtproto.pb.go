@@ -577,6 +577,15 @@ func (m *GapReply) CloneVT() *GapReply {
 		}
 		r.Entries = tmpContainer
 	}
+	if rhs := m.Scraps; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Scraps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2186,6 +2195,15 @@ func (m *GapReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Scraps) > 0 {
+		for iNdEx := len(m.Scraps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Scraps[iNdEx])
+			copy(dAtA[i:], m.Scraps[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scraps[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.TermBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermBefore))
 		i--
@@ -2844,6 +2862,12 @@ func (m *GapReply) SizeVT() (n int) {
 	}
 	if m.TermBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermBefore))
+	}
+	if len(m.Scraps) > 0 {
+		for _, b := range m.Scraps {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6686,6 +6710,38 @@ func (m *GapReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scraps", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Scraps = append(m.Scraps, make([]byte, postIndex-iNdEx))
+			copy(m.Scraps[len(m.Scraps)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

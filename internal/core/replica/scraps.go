@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// An entry's record has the same body in every replica's log, and independent damage hits different bytes of it. So a replica
+// that cannot fill a gap sends the bodies of its damaged records, and the asker combines them with its own (remains.go).
+//
+// Only the asker's own checksum judges the result. What passes is therefore a record that this disk once held, and
+// it is used only if it has the index and the term that the first entry after the gap is known to follow.
+
+// mostScraps bounds the damaged records that a start keeps, since every pair of one size is tried.
+const mostScraps = 8
+
+// scrap is the bytes between an intact record of the log and the next, or the end of the segment.
+type scrap struct {
+	record []byte
+	salt   uint64
+}
+
+func (s scrap) body() []byte { return s.record[recordHeader:] }
+
+// matches reports whether a body is the one that was written here. It does not rely on the record's length, which may be what is damaged.
+func (s scrap) matches(body []byte) bool {
+	length := binary.LittleEndian.AppendUint32(nil, uint32(len(body)))
+	return openRecord(slices.Concat(s.record[:8], length, body), s.salt) != nil
+}
+
+// keepScrap keeps the first few, up to a reply's worth.
+func (r *replay) keepScrap(record []byte, salt uint64) {
+	size := len(record)
+	for _, s := range r.scraps {
+		size += len(s.record)
+	}
+	if len(record) > recordHeader && len(r.scraps) < mostScraps && size <= repairBytes {
+		r.scraps = append(r.scraps, scrap{slices.Clone(record), salt})
+	}
+}
+
+// combineScraps tries to make the entry before a fragment from this log's scraps and those that other replicas have sent.
+func (g *Group) combineScraps(from string, f *fragment) {
+	s, own, want := &g.gapSearch, g.log.scraps, position{f.termBefore, f.first - 1}
+	var found *fragment
+	others := s.scraps
+	s.busy = true
+	g.host.offLoop(func() error { found = entryAmong(own, others, g.id, want); return nil }, func(error) {
+		if s.busy = false; found != nil && !g.erasing && slices.Contains(g.log.fragments, f) {
+			g.logger().Info("put a damaged entry together from its copies", "index", want.index)
+			g.extendFragment(from, f, found)
+		}
+	})
+}
+
+// entryAmong returns a fragment of the one entry, or nil.
+func entryAmong(own []scrap, others [][]byte, id GroupID, want position) *fragment {
+	for _, s := range own {
+		copies := slices.DeleteFunc(append([][]byte{s.body()}, others...), func(b []byte) bool { return len(b) != len(s.body()) })
+		d := decoder{rest: combine(copies, s.matches)}
+		kind, group, e, termBefore := d.number(), GroupID(d.number()), d.entry(d.number()), d.number()
+		if !d.bad && kind == recordEntry && group == id && want == (position{e.GetTerm(), e.GetIndex()}) {
+			return &fragment{want.index, []slot{{want.term, location{size: uint32(len(s.body()))}}}, []*raftpb.Entry{e}, termBefore}
+		}
+	}
+	return nil
+}
