@@ -47,8 +47,31 @@ func (u unopened) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (unopened) Close() error { return nil }
 
-func (s *space) mirrorOf(segment uint64) file {
-	return unopened{s.store.fs, s.segmentPath(segment) + mirrorSuffix}
+// mirror reads a segment's second file, also once that has been deleted.
+type mirror struct {
+	unopened
+	space   *space
+	segment uint64
+}
+
+func (s *space) mirrorOf(segment uint64) mirror {
+	return mirror{unopened{s.store.fs, s.segmentPath(segment) + mirrorSuffix}, s, segment}
+}
+
+// ReadAt tries the path first, so that a deletion cannot come between the two tries unseen.
+func (m mirror) ReadAt(buffer []byte, offset int64) (int, error) {
+	n, err := m.unopened.ReadAt(buffer, offset)
+	if kept, deleted := m.space.deletedMirrors.Load(m.segment); deleted && n < len(buffer) {
+		return kept.(file).ReadAt(buffer, offset)
+	}
+	return n, err
+}
+
+// keepOpen must be called before the file is deleted. One that cannot be opened was of no use to readers anyway.
+func (m mirror) keepOpen() {
+	if f, err := m.fs.Open(m.path); err == nil {
+		m.space.deletedMirrors.Store(m.segment, f)
+	}
 }
 
 // errUnlisted is a bug, and no damage: both the index and the manifest have passed their checksums.

@@ -292,6 +292,21 @@ func TestAnyOneFileOfTheIndexMayBeMissing(t *testing.T) {
 	}
 }
 
+// A snapshot is read from one view for minutes, and meeting damage is what has a segment swept and deleted.
+func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
+	disk := vfs.NewMem()
+	s := newSubject(t, 1, disk)
+	s.churn(10, 100)
+	s.must(enginetest.Spoil(disk, s.space.segmentPath(1), func(data []byte) { clear(data) }))
+	s = s.reopened(disk)
+	view := s.space.View()
+	defer view.Close()
+	if s.compact(); s.space.current.Load().has(1) {
+		t.Fatal("the damaged segment was not swept")
+	}
+	s.holds(view, s.model)
+}
+
 func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing.T) {
 	disk := vfs.NewMem()
 	s := newSubject(t, 1, disk)

@@ -22,6 +22,8 @@ type space struct {
 	// unchecked is the highest segment that was there at the start and has not been scrubbed since, or zero.
 	unchecked atomic.Uint64
 	damage    damageList
+	// deletedMirrors has the open mirrors of the segments in deleted, by number.
+	deletedMirrors sync.Map
 
 	// changing is held by whoever makes the next version, and guards all that follows.
 	changing sync.Mutex
@@ -125,7 +127,9 @@ func (s *space) commit(d *draft) error {
 	var err error
 	for _, number := range slices.Sorted(maps.Keys(old.segments)) {
 		if _, kept := d.next.segments[number]; !kept {
-			s.deleted[number] = old.segments[number].file
+			if s.deleted[number] = old.segments[number].file; old.segments[number].mirrored {
+				s.mirrorOf(number).keepOpen()
+			}
 			err = errors.Join(err, s.removeSegment(number, old.segments[number].mirrored))
 		}
 	}
@@ -136,9 +140,12 @@ func (s *space) commit(d *draft) error {
 // closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
 func (s *space) closeDeleted() {
 	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
-	for number, file := range s.deleted {
+	for number, f := range s.deleted {
 		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.has(number) }) {
-			_ = file.Close() // it was only read
+			_ = f.Close() // it was only read
+			if kept, found := s.deletedMirrors.LoadAndDelete(number); found {
+				_ = kept.(file).Close()
+			}
 			delete(s.deleted, number)
 		}
 	}
