@@ -606,6 +606,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
 	},
 	{
+		"let the watermark prove a replica that has never caught up",
+		[]edit{{"replica/host.go", "current && stored.log.head.CaughtUp", "current"}},
+		catcher{"internal/core/replica", "TestAReplicaThatHasNotCaughtUpIsNotProvedByItsNode"},
+	},
+	{
 		"arm the watermark before catching up",
 		[]edit{{"replica/watermark.go", "case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):", "case w.armed():"}},
 		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},

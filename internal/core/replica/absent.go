@@ -101,11 +101,13 @@ func (g *Group) waitsInVain(voters []string) bool {
 }
 
 // noteCaughtUp records in the log that the replica, whatever it may have lost before, now lacks nothing.
-// That can wait for the next sync, since a disk without the note only waits for an operator.
+// Its next answer waits for the note, since the leader may then make it a voter that the group cannot do without.
 func (g *Group) noteCaughtUp() {
 	if !g.log.head.CaughtUp {
 		g.log.head.CaughtUp = true
 		g.log.saveHead()
+		g.wrote = g.host.syncer.request()
+		g.host.turnSoon()
 	}
 }
 

@@ -36,6 +36,48 @@ func TestAProvedReplicaRestartsWhileAVoterIsGone(t *testing.T) {
 	c.wantRestarts(true)
 }
 
+// b is gone for good, and a, which group 0 now depends on, is given its replica of group 1.
+func TestANodeRestartsAtAnyMomentOfReplacingAVoterThatIsGone(t *testing.T) {
+	for after := time.Duration(0); after < 500*time.Millisecond; after += 10 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			c := running(t, 4, 2)
+			c.Run(time.Second)
+			c.kill(c.node("b"))
+			c.write(3)
+			c.place(1, "c", "d", "a")
+			c.Run(after)
+			c.killProcess(c.node("a"))
+			c.start(c.node("a"))
+			c.place(0, "a", "c", "d")
+			c.settle()
+			c.write(1)
+		})
+	}
+}
+
+// An emptied node arms its watermark before it is told of the group. That proves nothing of the writes that it had.
+func TestAReplicaThatHasNotCaughtUpIsNotProvedByItsNode(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.cut(a, third)
+	c.write(3)
+	c.wipe(b)
+	c.withheld = true
+	c.start(b)
+	c.Run(time.Second)
+	c.withheld = false
+	c.tell(b, 0)
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+	c.kill(a)
+	c.Run(100 * time.Millisecond)
+	c.killProcess(b)
+	c.heal()
+	c.start(b)
+	c.wantWaiting(b, third)
+	c.start(a)
+	c.write(1)
+	c.settle()
+}
+
 func TestTwoProvedReplicasGoOnWithoutTheThird(t *testing.T) {
 	c, a, b, third := armed(t, 0)
 	c.isolate(third)

@@ -18,7 +18,7 @@ type storedCopy struct {
 	applied *replicapb.Applied
 	// shortened says that the store was too old for the log, whose entries therefore had to be dropped.
 	shortened bool
-	// intact says that the watermark has proved the disk current.
+	// intact says that the watermark has proved the disk current, and that the replica has caught up since it was empty.
 	intact bool
 	// damage is why the applied index could not be read.
 	damage error

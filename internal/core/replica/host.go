@@ -122,7 +122,7 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	}
 	current := h.openWatermark(copies)
 	for _, stored := range copies {
-		stored.intact = current
+		stored.intact = current && stored.log.head.CaughtUp
 		h.openGroup(stored)
 	}
 
@@ -146,7 +146,6 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
-		h.watermark.disarm()
 		g = h.openGroup(h.emptyCopy(id))
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {

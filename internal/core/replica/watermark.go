@@ -70,6 +70,9 @@ func (w *watermark) raise(to location) {
 
 // disarm must be called whenever a replica may lack something that this node once acknowledged.
 // Otherwise a node that died before it had caught up would pass for current at its next start.
+//
+// A new, empty replica is the exception, since its own log says that it has yet to catch up. A node is given
+// one just when a voter is gone, which is when its other replicas most need their proof.
 func (w *watermark) disarm() {
 	clear(w.memory[:diskNameBytes])
 	w.armsAfter = 0
