@@ -613,7 +613,7 @@ var mutants = []mutant{
 	{
 		"arm the watermark before catching up",
 		[]edit{{"replica/watermark.go", "case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):", "case w.armed():"}},
-		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
+		catcher{"internal/core/replica", "TestOneProvedReplicaIsNotEnough"},
 	},
 
 	// P4 Cuts

@@ -120,6 +120,13 @@ func TestOneProvedReplicaIsNotEnough(t *testing.T) {
 	for name, spoil := range map[string]func(c *cluster, b *node, old *vfs.MemFS){
 		"an old disk":                 func(_ *cluster, b *node, old *vfs.MemFS) { b.disk = old },
 		"an old disk, after a reboot": func(c *cluster, b *node, old *vfs.MemFS) { c.kill(b); b.disk = old },
+		"an old disk, started twice after a reboot": func(c *cluster, b *node, old *vfs.MemFS) {
+			c.kill(b)
+			b.disk = old
+			c.start(b)
+			c.Run(2 * time.Second)
+			c.killProcess(b)
+		},
 		"an old disk, started twice": func(c *cluster, b *node, old *vfs.MemFS) {
 			b.disk = old
 			c.start(b)
