@@ -85,6 +85,9 @@ steady state, and not from a good drain. We kept the change for the bytes that i
 
 What remains is a trade-off that we did not take. On the faster machines half the rate kept the p99 within 1.3 times the steady one, and would need 180 s or more. To meet both targets, checkpoints have to become cheaper.
 
+**A region's return** ran on the same machines: East was killed for 40 s under lightly skewed traffic. In the 30 s after its start, write p99 was 78 and 63 ms before the change, and 33 and 27 ms after it. Lag was normal after 5.5 to 6.7 s with either.
+Only the first of each were on the same machines, and a third run of each missed its start. We did not time the stages there, so we do not know why it helped.
+
 ## Wrong guesses
 
 - **The token reads that cross the link.** With the drain paused they all still crossed, and the writes were as fast as ever.
