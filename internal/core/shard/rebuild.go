@@ -18,6 +18,7 @@ import (
 // A document is packed once, and the same bytes then lie in many values: the Raft proposal, the record, a run of the log,
 // perhaps a run of the undo or an item of the ledger. Each value has its own checksum, so one may be damaged on every
 // replica while another has the document whole. What is left of the damaged one says which documents it had, and where.
+// A dictionary lies whole in a proposal too, and counts here as a document that names no record.
 
 // Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
@@ -68,6 +69,8 @@ func (r *rebuilding) findSites(key, value []byte) {
 	case table(portable[0]) == tableRecords:
 		tenant, name, _ := bytes.Cut(portable[1:], []byte{0})
 		r.addRecord(string(tenant), string(name), value)
+	case table(portable[0]) == tableDictionaries:
+		r.add("", "", value)
 	case table(portable[0]) == tableLedger:
 		if item := (&shardpb.Item{}); item.UnmarshalVTUnsafe(value) == nil {
 			r.addEntry(item.Write)
@@ -107,6 +110,9 @@ func (r *rebuilding) addEntry(e *shardpb.Entry) {
 			}
 		}
 	}
+	for _, dictionary := range e.GetDictionaries() {
+		r.add("", "", dictionary)
+	}
 	r.addUndo(e.GetUndo())
 }
 
@@ -134,6 +140,7 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	if command.UnmarshalVTUnsafe(proposal) != nil {
 		return
 	}
+	r.offer("", "", command.GetDictionary())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
 	for _, raw := range command.GetBatch().GetEntries() {
 		r.offerEntry(looseEntry(raw))
@@ -143,7 +150,12 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	}
 }
 
-func (r *rebuilding) offerEntry(e *shardpb.Entry) { r.offerOps(e.Tenant, e.Ops) }
+func (r *rebuilding) offerEntry(e *shardpb.Entry) {
+	r.offerOps(e.Tenant, e.Ops)
+	for _, dictionary := range e.Dictionaries {
+		r.offer("", "", dictionary)
+	}
+}
 
 func (r *rebuilding) offerOps(tenant string, ops []*pb.Op) {
 	for _, op := range ops {
@@ -169,10 +181,13 @@ func (r *rebuilding) offer(tenant, key string, packed []byte) {
 // restore writes documents into a value's sites until it has a checksum, and reports whether it does.
 //
 // A site may be sound, and have been offered only another version of its record. That is as a rule further from it than a
-// damaged document is from its original. So the nearest go first. Each is also tried alone, for damage that hit many bits.
+// damaged document is from its original, for its size: two versions of a tiny one may differ in a single bit. So those with the
+// smallest share of differing bits go first. Each is also tried alone, for damage that hit many bits.
 func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
 	sites = slices.DeleteFunc(sites, func(s *documentSite) bool { return s.nearest == nil || s.distance == 0 })
-	slices.SortStableFunc(sites, func(a, b *documentSite) int { return cmp.Compare(a.distance, b.distance) })
+	slices.SortStableFunc(sites, func(a, b *documentSite) int {
+		return cmp.Compare(a.distance*len(b.packed), b.distance*len(a.packed))
+	})
 	for _, s := range sites {
 		was := bytes.Clone(s.packed)
 		if copy(s.packed, s.nearest); engine.ChecksumOf(value) == sum {

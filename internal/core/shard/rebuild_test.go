@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// checkRebuilt damages a value wherever it says "sound", and expects it back from some proposals.
+func checkRebuilt(t *testing.T, l *lone, key, value []byte, commands ...*shardpb.Command) {
+	t.Helper()
+	var proposals [][]byte
+	for _, c := range commands {
+		proposals = append(proposals, codec.Encode(c))
+	}
+	damage := &engine.Damage{Key: key, Checksum: engine.ChecksumOf(value), Remains: bytes.ReplaceAll(value, []byte("sound"), []byte("round"))}
+	if got := Rebuild(0, l.group.Store(), []*engine.Damage{damage}, slices.Values(proposals))[0]; !bytes.Equal(got, value) {
+		t.Fatalf("rebuilt %q, want %q", got, value)
+	}
+}
+
+func runOf(e *shardpb.Entry) []byte {
+	item := codec.Encode(e)
+	return append(binary.AppendUvarint(nil, uint64(len(item))), item...)
+}
+
+func firstRunKey(l *lone) []byte {
+	return binary.BigEndian.AppendUint64(l.keys.start(tableEastLog, 8), 1)
+}
+
+func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
+	l, dictionary := startLone(t, pb.East, loneMemoryBytes), []byte("a sound dictionary")
+	carrier := &shardpb.Entry{Dictionaries: [][]byte{dictionary}}
+	for _, command := range []*shardpb.Command{
+		{Body: &shardpb.Command_Dictionary{Dictionary: dictionary}},
+		{Body: &shardpb.Command_Batch{Batch: &shardpb.Batch{Entries: [][]byte{codec.Encode(carrier)}}}},
+	} {
+		checkRebuilt(t, l, l.keys.dictionaryKey(1), dictionary, command)
+		checkRebuilt(t, l, firstRunKey(l), runOf(carrier), command)
+	}
+}
+
+// The log has only a later version of the tiny document, which is as few bits away as the damaged ones are from theirs.
+func TestAnotherVersionOfATinyDocumentDoesNotSpoilARebuild(t *testing.T) {
+	l, long := startLone(t, pb.East, loneMemoryBytes), []byte("sound"+strings.Repeat(".", 100))
+	ops := func(tiny string) []*pb.Op {
+		return []*pb.Op{{Key: "tiny", Value: []byte(tiny)}, {Key: "a", Value: long}, {Key: "b", Value: long}}
+	}
+	later := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", Ops: ops(`{"n":41}`)}}}
+	checkRebuilt(t, l, firstRunKey(l), runOf(&shardpb.Entry{Tenant: "shop", Ops: ops(`{"n":40}`)}), later)
+}
