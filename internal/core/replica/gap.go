@@ -96,7 +96,7 @@ func (l *raftLog) join() {
 // memory, and reports whether none is missing. One that could not be read makes a gap.
 func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool) {
 	if applied.Index < l.head.BaseIndex {
-		l.restartAt(position{applied.Term, applied.Index})
+		l.restartAt(applied)
 		return false
 	}
 	all := l.from(max(min(older.first, applied.Index+1), l.head.BaseIndex+1))

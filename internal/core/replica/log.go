@@ -120,18 +120,19 @@ func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
 func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
 
 // restartAt drops every entry, and has the log go on after base.
-func (l *raftLog) restartAt(base position) {
+func (l *raftLog) restartAt(base *replicapb.Applied) {
 	l.store.writeMark(recordClear, l.id)
 	l.fragments = nil
 	l.rebase(base)
 }
 
-// rebase is restartAt for a log whose fragments may yet carry it on.
-func (l *raftLog) rebase(base position) {
+// rebase is restartAt for a log whose fragments may yet carry it on. The entries that are dropped may have been all
+// that the log had of the roster and the lineage, so those are saved in the same record as the new base.
+func (l *raftLog) rebase(base *replicapb.Applied) {
 	l.cut(l.head.BaseIndex + 1)
 	l.unreadable = 0
-	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.index, base.term, base.index
-	l.saveHead()
+	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.Index, base.Term, base.Index
+	l.saveHeadWith(base)
 }
 
 // alignWith makes a log that was just opened fit the state. Either may be ahead: checkpoints come
@@ -142,9 +143,9 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	switch {
 	case l.holds(at):
 	case l.hasGap() && at.index > l.head.BaseIndex:
-		l.rebase(at)
+		l.rebase(applied)
 	default:
-		l.restartAt(at)
+		l.restartAt(applied)
 	}
 	l.head.Commit = max(l.head.Commit, at.index)
 	l.join()
@@ -173,7 +174,7 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 func (l *raftLog) erase(keepHead bool) {
 	l.head.CaughtUp = false
 	l.store.keepErased(l.id, slices.Concat(l.fragments, l.abandoned, []*fragment{{slots: l.slots}})...)
-	l.restartAt(position{})
+	l.restartAt(&replicapb.Applied{})
 	if !keepHead {
 		l.store.writeMark(recordErase, l.id)
 	}

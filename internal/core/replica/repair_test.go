@@ -219,7 +219,7 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 		g := n.lists[0].group
 		n.m.Post(func() { n.host.save(g) })
 		c.Run(time.Second)
-		g.log.restartAt(g.log.last())
+		g.log.restartAt(&replicapb.Applied{Index: g.log.last().index, Term: g.log.last().term, Roster: g.applied.Roster, Lineage: g.applied.Lineage})
 	}
 	c.write(1)
 	c.settle()
@@ -471,6 +471,36 @@ func TestAReplicaWhoseManifestsAreGoneKeepsItsLog(t *testing.T) {
 		c.spoilValue(c.node("b"), logFolder, 0, place)
 	})
 	c.heal()
+	c.mended()
+}
+
+// A start that meets a gap moves the log's base up to the checkpoint. If the next cannot read the store, the log alone
+// must say whose it is. Otherwise the others would ignore it, however long it is, and have it erased.
+func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.memory = 1 << 20 // so that no segment is retired
+	c.start(c.nodes...)
+	c.settle()
+	c.write(20)
+	c.checkpoint()
+	b := c.node("b")
+	want := b.host.groups[0].report()
+	c.killProcess(c.nodes...)
+	c.spoilValue(b, logFolder, 0, c.large(0)[0])
+	c.start(b)
+	c.Run(time.Second)
+	c.killProcess(b)
+	b.unreadable = func(path string) bool { return strings.Contains(path, ".seg") }
+	c.start(b)
+	g := b.host.groups[0]
+	if !g.unread() || g.log.head.BaseIndex <= foundingIndex {
+		t.Fatal("the store was read, or the base did not move")
+	}
+	if got := g.report(); !slices.Equal(got.Lineage, want.Lineage) || !slices.Equal(got.Roster.GetVoters(), want.Roster.Voters) {
+		t.Fatalf("it reports %v, and before it reported %v", got, want)
+	}
+	b.unreadable = nil
+	c.start(c.node("a"), c.node("c"))
 	c.mended()
 }
 

@@ -180,7 +180,7 @@ func (g *Group) installed(in *incoming, loadErr error) {
 		g.log.head.Commit = max(g.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
 		g.log.release(at.index, at.index)
 	} else {
-		g.log.restartAt(at)
+		g.log.restartAt(g.applied)
 	}
 	if in.offer.Seed {
 		g.suspect()
