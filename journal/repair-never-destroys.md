@@ -121,8 +121,8 @@ notices until the last sound copy has been trimmed. In that case it now damages 
   The log now records which segments it has retired.
 - A log of one segment had its secret only in the first record, so one bit there made every entry unreadable. The secret is now also in a file of its own.
   A second record in the segment would have shared the first one's sector, and a second segment would have been retired in time.
-- A segment that could not be opened or synced stopped the node at every start. After an I/O error it is now a gap. Any other error, such as a missing permission, still stops the node,
-  since it would hit every segment of a sound log.
+- A segment that could not be opened or synced stopped the node at every start. One that was read and cannot be synced is now a gap. We first made one that cannot be opened a gap too (`90e0e03`).
+  That was wrong: within six seconds the node deleted a file that it had never read, which held an entry's only sound copy, and 21 writes were lost. Such a file stops the start again, which costs only time.
 - Sectors that could not be read at one start passed for the log's end, and the next segment made that end final. A read error there is now a gap, and a later start reads past the end.
   It does not put those entries back in its log, where they could override what the node has acknowledged since. It offers them to replicas that have a gap.
 

@@ -91,7 +91,7 @@ func (s *segment) seedAt(offset uint32) uint64 {
 	return s.salt
 }
 
-// close allows for a file that has yet to be created, or could not be opened.
+// close allows for a file that has yet to be created.
 func (s *segment) close() error {
 	if s.file == nil {
 		return nil

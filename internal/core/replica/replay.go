@@ -133,12 +133,8 @@ func (r *replay) readSegments() error {
 	starts := map[uint32]*segmentStart{}
 	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
 		file, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified) // one that is missing is all gap
-		if err != nil && !diskFault(err) {
+		if err != nil {
 			return refused(err)
-		} else if err != nil {
-			r.logger.Error("a segment of the log cannot be opened", "error", err)
-			s.segments = append(s.segments, &segment{number: number})
-			continue
 		}
 		s.segments = append(s.segments, &segment{number: number, file: file})
 		if starts[number] = readStart(file, number); starts[number] != nil {
@@ -160,13 +156,13 @@ func (r *replay) readSegments() error {
 	return nil
 }
 
-// diskFault reports whether an error comes of damage to a file or to its name. Any other says nothing of what the file
+// diskFault reports whether an error comes of damage to a file. Any other says nothing of what the file
 // holds, and would hit every segment alike.
 func diskFault(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ELOOP)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-// refused tells the operator what to do about an error that is no disk fault.
+// refused tells the operator what to do about an error that stops the start.
 func refused(err error) error {
 	if noRoom(err) {
 		return err // explain has better advice
@@ -188,8 +184,10 @@ func readStart(file vfs.File, number uint32) *segmentStart {
 
 // readSegment replays a segment. The start of the next, if that could be read, says where it ends.
 func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error {
+	// A gap is deleted once the node has caught up. So a file of which nothing could be read stops the start, and the other
+	// replicas wait for it if they have a gap too. Otherwise an error that passes would cost an entry's only sound copy.
 	data, whole, err := readAndSync(seg.file)
-	if err != nil && !diskFault(err) {
+	if err != nil && (data == nil || !diskFault(err)) {
 		return refused(err)
 	}
 	all, reach := data, searchBytes
@@ -292,9 +290,6 @@ func nextIntact(data []byte, salt uint64, reach int) int {
 // It returns zeros for the sectors that the disk fails to read, and reports whether there were none.
 // If only the sync fails, it returns the data too.
 func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
-	if file == nil {
-		return nil, false, syscall.EIO // it could not be opened
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, false, err

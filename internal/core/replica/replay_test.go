@@ -99,7 +99,8 @@ func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
 	}
 }
 
-func TestASegmentThatTheDiskFailsIsAGap(t *testing.T) {
+// A gap is deleted in the end. So a segment of which nothing was read must not become one: it may hold the only sound copy of an entry.
+func TestASegmentThatTheDiskFailsIsAGapOnlyIfItWasRead(t *testing.T) {
 	for name, kind := range map[string]errorfs.OpKind{"open": errorfs.OpOpen, "stat": errorfs.OpFileStat, "sync": errorfs.OpFileSyncData} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
@@ -112,6 +113,15 @@ func TestASegmentThatTheDiskFailsIsAGap(t *testing.T) {
 				}
 			}
 
+			if kind != errorfs.OpFileSyncData {
+				if _, _, err := openLogStore(failing(fs, kind, syscall.EIO), "/", 1<<20, rand.Uint64, slog.New(slog.DiscardHandler)); !errors.Is(err, syscall.EIO) {
+					t.Fatalf("the start went on without the segment: %v", err)
+				}
+				if s, l := restartTestLog(t, fs); s.lastGap != 0 || l.last().index != 4 {
+					t.Fatalf("once the disk has recovered, the last gap is in segment %d and the log ends at %v", s.lastGap, l.last())
+				}
+				return
+			}
 			s, l := restartTestLog(t, failing(fs, kind, syscall.EIO))
 			if s.lastGap != 1 || furthest(l) != 4 {
 				t.Fatalf("the last gap is in segment %d, and the last entry is %d", s.lastGap, furthest(l))
