@@ -88,6 +88,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
 	},
 	{
+		"repair: drop the entries between a gap and the checkpoint",
+		[]edit{{"replica/log.go", "l.skipGapTo(applied)", "l.rebase(applied)"}},
+		catcher{"internal/core/replica", "TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint"},
+	},
+	{
 		"repair: drop the entries beyond a gap that cannot be filled",
 		[]edit{{"replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))", ""}},
 		catcher{"internal/core/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},

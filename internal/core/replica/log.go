@@ -143,13 +143,36 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	switch {
 	case l.holds(at):
 	case l.hasGap() && at.index > l.head.BaseIndex:
-		l.rebase(applied)
+		l.skipGapTo(applied)
 	default:
 		l.restartAt(applied)
 	}
 	l.head.Commit = max(l.head.Commit, at.index)
 	l.join()
 	l.head.Commit = min(max(l.head.Commit, foundingIndex), l.last().index)
+}
+
+// skipGapTo has the log go on from a checkpoint that lies beyond a gap. The checkpoint may be damaged too, and the entries
+// that it replaces may be the only other copy. So the log keeps those that are known to lead up to it, which a follower
+// can then be sent, and the search of the logs (rebuild.go) takes in the rest.
+func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
+	base, kept := position{checkpoint.Term, checkpoint.Index}, []slot(nil)
+	for base.index > l.head.BaseIndex+1 {
+		i := slices.IndexFunc(l.fragments, func(f *fragment) bool {
+			// One that has been read has been waiting, and its segments may be gone.
+			return f.entries == nil && f.termAt(base.index) == base.term && f.termFollowedBy(base.index) != 0
+		})
+		if i < 0 {
+			break
+		}
+		f := l.fragments[i]
+		kept = append(kept, f.slots[base.index-f.first])
+		base = position{f.termFollowedBy(base.index), base.index - 1}
+	}
+	slices.Reverse(kept)
+	l.store.keepErased(l.id, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
+	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Roster: checkpoint.Roster, Lineage: checkpoint.Lineage})
+	l.slots = kept
 }
 
 // adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it

@@ -259,6 +259,47 @@ func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 	}
 }
 
+// Entry 2 is damaged. Entries 3 and 4 of term 1 were replaced by term 2, whose third is damaged too. The checkpoint is of entry 6.
+func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
+	fs := vfs.NewMem()
+	s, _ := openTestLog(t, fs)
+	write := func(term, index, termBefore uint64) location {
+		return s.writeEntry(1, entryAt(term, index), termBefore)
+	}
+	write(1, 1, 0)
+	lost := []location{write(1, 2, 1)}
+	replaced := write(1, 3, 1)
+	write(1, 4, 1)
+	lost = append(lost, write(2, 3, 1))
+	write(2, 4, 2)
+	lost = append(lost, s.writeEntry(2, entryAt(1, 1), 0)) // another group's
+	write(2, 5, 2)
+	write(2, 6, 2)
+	write(2, 7, 2)
+	l := newRaftLog(1, s)
+	l.head.Term, l.head.Commit = 2, 7
+	l.saveHead()
+	syncTestLog(t, s)
+	for _, at := range lost {
+		data, _ := fs.UnsafeGetFileDataBuffer(s.path(at.segment))
+		data[at.offset] ^= 1
+	}
+
+	for start := range 2 {
+		s, logs := openTestLog(t, fs)
+		l := logs[1]
+		l.alignWith(&replicapb.Applied{Term: 2, Index: 6})
+		entries, err := l.Entries(4, 8, 1<<20)
+		if len(entries) != 4 || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() != 2 }) || !l.holds(position{2, 3}) {
+			t.Fatalf("start %d: a follower that has entry 3 would be sent %v, %v", start, entries, err)
+		}
+		if start == 0 && !slices.Contains(s.erased[1], slot{1, replaced}) {
+			t.Error("a search would not find the entries before the gap")
+		}
+		syncTestLog(t, s)
+	}
+}
+
 func entryAt(term, index uint64) *raftpb.Entry { return &raftpb.Entry{Term: &term, Index: &index} }
 
 // skim returns what a replica can read, with "" for a value that is damaged.
