@@ -98,6 +98,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},
 	},
 	{
+		"repair: forget a log that its store is too old for",
+		[]edit{{"replica/disk.go", "c.log.keepOrphans()", ""}},
+		catcher{"internal/core/replica", "TestALogThatItsStoreIsTooOldForStillFillsGaps"},
+	},
+	{
 		"repair: forget the entries that a full disk refused",
 		[]edit{{"replica/givenup.go", "h.m.After(givenUpRetry, func() { g.keepGivenUp(entries, func() {}) })", ""}},
 		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom"},

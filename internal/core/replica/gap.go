@@ -282,6 +282,9 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.TermBefore, request.Commit)
 	}
+	if request.Mark == 0 || slices.Contains(g.log.state.GetLineage(), request.Mark) { // the history that the orphans are of
+		found = append(found, leadingUpTo(g.log.orphans, position{request.Term, request.Index}, request.TermBefore, request.Commit)...)
+	}
 	h.offLoop(func() error {
 		reader.fill(found...)
 		for _, f := range found {
@@ -300,8 +303,12 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 }
 
 // leadingUpTo returns copies of what the log and its fragments have just before an entry and after an index, up to a reply's worth.
-func (l *raftLog) leadingUpTo(next position, termBefore, after uint64) (found []*fragment) {
-	for _, f := range slices.Concat([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments, l.abandoned) {
+func (l *raftLog) leadingUpTo(next position, termBefore, after uint64) []*fragment {
+	return leadingUpTo(slices.Concat([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments, l.abandoned), next, termBefore, after)
+}
+
+func leadingUpTo(fragments []*fragment, next position, termBefore, after uint64) (found []*fragment) {
+	for _, f := range fragments {
 		// Entries of one term are all one leader's, so the one before will also do if it is of that term.
 		// So will one of the term that the asker knows it to have.
 		if before := f.termAt(next.index - 1); before == 0 || before != next.term && before != termBefore && f.termAt(next.index) != next.term {
@@ -316,6 +323,16 @@ func (l *raftLog) leadingUpTo(next position, termBefore, after uint64) (found []
 		found = append(found, &fragment{first: first, slots: slices.Clone(f.slots), entries: slices.Clone(f.entries), termBefore: f.termBefore})
 	}
 	return found
+}
+
+// keepOrphans remembers where the entries of a log that was just opened are, before they are dropped for want of a store
+// to apply them to. They may be the only ones that can fill another replica's gap.
+func (l *raftLog) keepOrphans() {
+	l.orphans = []*fragment{l.from(l.head.BaseIndex + 1)}
+	for _, f := range l.fragments {
+		l.orphans = append(l.orphans, &fragment{f.first, f.slots, make([]*raftpb.Entry, len(f.slots)), f.termBefore})
+	}
+	l.store.keepErased(l.id, l.orphans...)
 }
 
 // from returns a copy of the log from an index on, with the entries that are in memory.

@@ -33,6 +33,8 @@ type raftLog struct {
 	state *replicapb.Applied
 	// abandoned are fragments that could not be joined. Other replicas may need them, until this one has caught up.
 	abandoned []*fragment
+	// orphans are the entries that a start dropped because the store was too old for them. They are kept as long.
+	orphans []*fragment
 	// scraps are damaged records, which may have been this log's. They are kept as long. See scraps.go.
 	scraps []scrap
 	// fragments lie beyond a gap. See gap.go.

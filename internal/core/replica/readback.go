@@ -97,6 +97,9 @@ func (s *logStore) readAll(places []location) (entries []*raftpb.Entry) {
 
 // openAndRead returns nil if the entry cannot be read.
 func (s *logStore) openAndRead(at location) *raftpb.Entry {
+	if at.segment < s.segments[0].number { // it has been retired
+		return nil
+	}
 	if seg := s.segments[at.segment-s.segments[0].number]; seg.file == nil {
 		file, err := s.fs.Open(s.path(at.segment))
 		if err != nil {

@@ -54,7 +54,7 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 			}
 		}
 		for _, s := range onDisk {
-			if s.at.segment >= reader.segments[0].number && !yieldProposals(reader.openAndRead(s.at), yield) {
+			if !yieldProposals(reader.openAndRead(s.at), yield) {
 				return
 			}
 		}

@@ -545,6 +545,29 @@ func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
 	c.mended()
 }
 
+// Only a's log has one of the entries, and nothing shows that its store is damaged: the whole folder is gone.
+func TestALogThatItsStoreIsTooOldForStillFillsGaps(t *testing.T) {
+	c := stored(t, 1)
+	a := c.node("a")
+	c.isolate(c.node("c"))
+	for c.write(1); len(c.history[0][len(c.history[0])-1]) < 100; {
+		c.write(1)
+	}
+	place := len(c.history[0]) - 1
+	c.write(1)
+	if a.lists[0].group.log.head.BaseIndex == 0 {
+		t.Fatal("the log has not been trimmed, so it needs no store")
+	}
+	c.powerCycle(func() {
+		if err := a.disk.RemoveAll("/data/" + storeFolder); err != nil {
+			t.Fatal(err)
+		}
+		c.spoilValue(c.node("b"), logFolder, 0, place)
+	})
+	c.heal()
+	c.mended()
+}
+
 // c is behind, and b is down. The watermarks are kept, so a and c would go on alone if a's disk passed for current.
 func TestALogWhoseOldestFileIsGoneIsNotCurrent(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
