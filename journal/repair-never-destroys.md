@@ -156,6 +156,8 @@ Where the other region has the lost entry's writes, the shard should be re-seede
 - A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
 - Entries at the end of a log that cannot be read at one start never return to that log. Later starts offer them to fill another replica's gap, but only if the group's log has
   not changed since and has no later gap. So they are lost if no other node has them, or a later entry, intact. A last segment that reads without error and has no intact record is deleted.
+- If all of a shard's store files are gone on a node, or both its manifests are stale, the store is too old for the Raft log, and the start drops that log. The node still offers its entries to fill other replicas' gaps,
+  but only until it stops again, and they do not count in an election. So an entry is still lost if no other replica has it, or a later one, intact, or if the node restarts before the other has asked.
 - A node stops if it cannot delete a damaged segment of its log, once it no longer needs it.
 - A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.
