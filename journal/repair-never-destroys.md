@@ -142,8 +142,30 @@ This saves the bytes, and does not bring the writes back. We would next file the
 its writes as ledger items, keyed by the entry's term and index so that three replicas file them once. They would be marked as having an unknown outcome, and an operator could replay them.
 Where the other region has the lost entry's writes, the shard should be re-seeded from there first, so that only what had not crossed the link is filed. Neither is built.
 
+## What larger sweeps found
+
+12,000 fresh seeds with damage at `29e1bb8` had 12 failures, and following them up found a thirteenth.
+
+| Seeds, less 1,021,000,000 | Cause | |
+|---|---|---|
+| 8396 | A start moved a log's base without saving its members and lineage. After a passing read error two whole replicas looked like rivals and were erased, and acknowledged writes were lost | Mended |
+| 4397, 10250, 10865 | A log with a gap before its checkpoint dropped the intact entries between the two, which followers needed | Mended |
+| 1767, 2830 | The search of the logs ignored dictionaries, and took another version of a short document for a repair | Mended |
+| 9054 | A compaction deleted a segment's mirror while a snapshot was reading it | Mended |
+| 4442, 9422 | A node that was given one new replica lost the proof that its others were current, and then waited for an operator | Mended |
+| 20036 | A rewind started Raft with a commit index behind the checkpoint, and the node panicked | Mended |
+| 5554 | A rewind met an unreadable entry. The intact entries beyond it were then only in memory, apparently because their segments were being retired, and a kill lost them | **Open** |
+| 7609 | Two replicas were erased, the third had a lost record, and a re-seed cannot pass one | **Open** |
+| 8016 | Only a node with a ruined store had the newest checkpoint, and its followers refuse its snapshot for ever | **Open** |
+
+A seed takes another course whenever the code changes, so replay the open ones at `29e1bb8`.
+
+The race detector found a mistake of ours in the mirrors. Under it the in-memory file system overwrites a buffer that it has written, as its interface allows, and we wrote each buffer twice.
+
 ## What is left
 
+- A log's lineage may lie in just one record. If that is damaged while the store cannot be read, a whole replica could still be erased as a rival.
+- A snapshot stores a value that was written off as zeros, which destroys the receiver's remains of it.
 - An entry that cannot be put together from the three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported, and they are kept in a file that no command reads yet. Nothing takes the write from the other region.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
 - Entries beyond a gap are copied only when they are given up. While a replica still waits for an answer, other groups' writes can trim their segments, and a crash then loses them on that node.

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"bytes"
 	"errors"
 	"hash/crc32"
 	"sync"
@@ -70,9 +71,13 @@ func (s *stream) write(data []byte) error {
 func (s *stream) flush() error {
 	stride := s.buffer
 	s.buffer, s.sum = stride[:0], crc32.Update(s.sum, castagnoli, stride)
-	for _, file := range s.files {
+	for i, file := range s.files {
 		s.space.store.written.Add(uint64(len(stride)))
-		_, err := file.Write(stride)
+		data := stride
+		if i < len(s.files)-1 {
+			data = bytes.Clone(stride) // A vfs.File may overwrite what it is given, and the mirror needs it too.
+		}
+		_, err := file.Write(data)
 		if err == nil && s.size%writeBackBytes == 0 {
 			_, err = file.SyncTo(int64(s.size))
 		}

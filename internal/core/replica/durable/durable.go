@@ -2,6 +2,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
@@ -58,7 +59,7 @@ func Stage(fs vfs.FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(bytes.Clone(data)) // A vfs.File may overwrite what it is given.
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
