@@ -76,7 +76,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | serve a token that has not arrived | core: `TestAWriteIsReadInTheOtherRegionWithItsToken` |  |
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
 | P1 | take any disk with the right name for current | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
-| P1 | arm the watermark before catching up | core: `TestOneProvedReplicaIsNotEnough` | new |
+| P1 | arm the watermark before catching up | replica: `TestOneProvedReplicaIsNotEnough` | new |
 | P1 | salvage the writes of two takeovers as one branch | shard: `TestASalvageKeepsTwoBranchesApart` |  |
 | P1 | split a branch where a takeover interrupts its salvage | shard: `TestATakeoverAmidASalvageLeavesABranchWhole` | new |
 | P1 | re-seed the only copy of the writes that empty disks once made | core: `TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites` |  |
