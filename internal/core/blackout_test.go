@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -83,7 +82,7 @@ func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 func TestWestWaitsForTheMachineThatMayHaveItsLastWrites(t *testing.T) {
 	c := newCluster(t)
 	c.create("zenith", west)
-	copies := map[pb.Region][]*vfs.MemFS{east: c.disks(east), west: c.disks(west)}
+	copies := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
 	write := put("zenith", "a", "1", "")
 	write.GetCommit().Both = true
 	read := get("zenith", "a", c.must(west, write).GetCommit().Token)

@@ -7,13 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,7 +31,7 @@ type cluster struct {
 type node struct {
 	name string
 	peer machine.Peer
-	disk *vfs.MemFS
+	disk *memfs.FS
 	// watermark is the machine's memory, which a power loss clears.
 	watermark [replica.WatermarkBytes]byte
 	machine   *sim.Machine
@@ -64,7 +63,7 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 	for _, region := range []pb.Region{east, west} {
 		for i := range nodes {
 			name := fmt.Sprintf("%s-%d", region.Name(), i)
-			c.nodes[region] = append(c.nodes[region], &node{name: name, peer: machine.Peer{Site: machine.Site(region), Address: name + ":1"}, disk: vfs.NewCrashableMem()})
+			c.nodes[region] = append(c.nodes[region], &node{name: name, peer: machine.Peer{Site: machine.Site(region), Address: name + ":1"}, disk: memfs.NewCrashable()})
 		}
 	}
 	c.start(east)
@@ -84,7 +83,7 @@ func (c *cluster) start(region pb.Region) {
 	}
 }
 
-func (c *cluster) startNode(region pb.Region, n *node, disk *vfs.MemFS) {
+func (c *cluster) startNode(region pb.Region, n *node, disk *memfs.FS) {
 	config := c.config
 	for i, n := range c.nodes[region] {
 		config.Founders = append(config.Founders, n.name+"="+n.peer.Address)
@@ -106,7 +105,7 @@ func (c *cluster) restartNode(region pb.Region, n *node) {
 }
 
 // synced returns what a power loss would leave of the node's disk now.
-func (n *node) synced() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (n *node) synced() *memfs.FS { return n.disk.CrashClone(memfs.Crash{}) }
 
 // kill cuts the node's power.
 func (n *node) kill() {
@@ -124,7 +123,7 @@ func (n *node) crash() {
 }
 
 // disks returns what a power loss would leave of a region's disks now.
-func (c *cluster) disks(region pb.Region) (disks []*vfs.MemFS) {
+func (c *cluster) disks(region pb.Region) (disks []*memfs.FS) {
 	for _, n := range c.nodes[region] {
 		disks = append(disks, n.synced())
 	}
@@ -138,10 +137,10 @@ func (c *cluster) kill(region pb.Region) {
 }
 
 // restartWith restarts a region from other disks, or from empty ones.
-func (c *cluster) restartWith(region pb.Region, disks []*vfs.MemFS) {
+func (c *cluster) restartWith(region pb.Region, disks []*memfs.FS) {
 	c.kill(region)
 	for i, n := range c.nodes[region] {
-		if n.disk = vfs.NewCrashableMem(); disks != nil {
+		if n.disk = memfs.NewCrashable(); disks != nil {
 			n.disk = disks[i]
 		}
 	}

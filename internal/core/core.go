@@ -9,8 +9,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/admission"
 	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/core/failover"
@@ -21,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/core/router"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

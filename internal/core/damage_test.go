@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -211,7 +210,7 @@ func TestARecordThatIsDamagedEverywhereCostsOnlyItself(t *testing.T) {
 	}
 
 	c.nodes[east][0].kill()
-	c.startNode(east, c.nodes[east][0], vfs.NewCrashableMem())
+	c.startNode(east, c.nodes[east][0], memfs.NewCrashable())
 	c.eventually("an empty disk is refilled", c.nodes[east][0].core.Ready)
 
 	c.insist(east, put("acme", "a", `"new"`, ""), "")

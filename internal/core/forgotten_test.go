@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -60,10 +59,10 @@ func (c *cluster) takeOverUnseen() (epochs map[string]uint64) {
 
 func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 	t.Parallel()
-	for name, disksOfWest := range map[string]func(*cluster) []*vfs.MemFS{
-		"empty disks": func(*cluster) []*vfs.MemFS { return nil },
-		"old disks":   func(c *cluster) []*vfs.MemFS { return c.disks(west) },
-		"old disks with a move that is yet to arrive": func(c *cluster) []*vfs.MemFS {
+	for name, disksOfWest := range map[string]func(*cluster) []*memfs.FS{
+		"empty disks": func(*cluster) []*memfs.FS { return nil },
+		"old disks":   func(c *cluster) []*memfs.FS { return c.disks(west) },
+		"old disks with a move that is yet to arrive": func(c *cluster) []*memfs.FS {
 			c.cutAsTenantsAreGivenUp(west, "bolt")
 			equal(c, "bolt's owner, as West has it", c.tenant(west, "bolt").GetOwner(), east)
 			equal(c, "bolt's owner, as East has it", c.tenant(east, "bolt").GetOwner(), west)

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	pb "tidewell.dev/homeport/proto/homeportv1"
+
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 func TestAFullDiskTakesDeletes(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAFullDiskTakesDeletes(t *testing.T) {
 	c.must(east, put("acme", "a", "1", ""))
 	c.must(east, put("acme", "b", "1", ""))
 	for _, n := range c.nodes[east] {
-		n.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 8 << 30})
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 400 << 20, TotalBytes: 8 << 30})
 	}
 	c.Run(2 * time.Second)
 	c.expect(pb.Code_CODE_DISK_FULL, east, put("acme", "c", "1", ""))
@@ -39,7 +39,7 @@ func TestDeletesTakeAFullDisksRoomOnlySlowly(t *testing.T) {
 		c.must(east, put("acme", fmt.Sprint(i), c.noise(recordBytes), ""))
 	}
 	for _, n := range c.nodes[east] {
-		n.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: room, TotalBytes: 8 << 30})
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: room, TotalBytes: 8 << 30})
 	}
 	c.Run(2 * time.Second)
 	deleted := 0

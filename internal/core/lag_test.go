@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -105,7 +104,7 @@ func TestLagOutlivesEveryNodeOfARegionInTurn(t *testing.T) {
 	apart := c.Now()
 	for _, n := range c.nodes[east] {
 		n.kill()
-		c.startNode(east, n, vfs.NewCrashableMem())
+		c.startNode(east, n, memfs.NewCrashable())
 		c.behindSince(east, apart, 10*time.Second)
 	}
 	if lag, truth := c.link(c.next(east)).LagSeconds, (c.Now() - apart).Seconds(); lag > truth+1 {

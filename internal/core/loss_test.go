@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -167,7 +166,7 @@ func TestAnUncommittedWriteDoesNotTakeALostOnesToken(t *testing.T) {
 
 	disks := c.disks(east)
 	for _, n := range others {
-		disks[slices.Index(c.nodes[east], n)] = vfs.NewCrashableMem()
+		disks[slices.Index(c.nodes[east], n)] = memfs.NewCrashable()
 	}
 	c.restartWith(east, disks)
 	c.heal()

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -30,7 +29,7 @@ func (c *cluster) hasAlarm(region pb.Region, words string) bool {
 }
 
 // crashWith restarts a region's processes from other disks. Its machines stay up.
-func (c *cluster) crashWith(region pb.Region, disks []*vfs.MemFS) {
+func (c *cluster) crashWith(region pb.Region, disks []*memfs.FS) {
 	for i, n := range c.nodes[region] {
 		n.crash()
 		n.disk = disks[i]
@@ -46,7 +45,7 @@ func (c *cluster) setCalendars(wrongBy time.Duration) {
 }
 
 // loseAWrite has East acknowledge a write that crosses no link, and returns its disks from before, and the time.
-func (c *cluster) loseAWrite() (old []*vfs.MemFS, unixMs int64) {
+func (c *cluster) loseAWrite() (old []*memfs.FS, unixMs int64) {
 	c.setCalendars(0)
 	c.create("acme", east)
 	c.Run(time.Minute)
@@ -79,16 +78,16 @@ func (c *cluster) reportsLoss(unixMs int64) (window *pb.LossWindow) {
 
 func TestOldDisksNeverLoseAWriteInSilence(t *testing.T) {
 	t.Parallel()
-	for name, putBack := range map[string]func(c *cluster, old []*vfs.MemFS){
-		"after a reboot":   func(c *cluster, old []*vfs.MemFS) { c.restartWith(east, old) },
-		"without a reboot": func(c *cluster, old []*vfs.MemFS) { c.crashWith(east, old) },
-		"after a takeover": func(c *cluster, old []*vfs.MemFS) {
+	for name, putBack := range map[string]func(c *cluster, old []*memfs.FS){
+		"after a reboot":   func(c *cluster, old []*memfs.FS) { c.restartWith(east, old) },
+		"without a reboot": func(c *cluster, old []*memfs.FS) { c.crashWith(east, old) },
+		"after a takeover": func(c *cluster, old []*memfs.FS) {
 			c.kill(east)
 			c.must(west, failover(east))
 			c.awaitOwner("acme", west)
 			c.restartWith(east, old)
 		},
-		"and dying again before it has compared them": func(c *cluster, old []*vfs.MemFS) {
+		"and dying again before it has compared them": func(c *cluster, old []*memfs.FS) {
 			c.Blocked = func(from, _ machine.Peer) bool { return from.Site == machine.Site(east) }
 			c.crashWith(east, old)
 			c.Run(time.Second)
@@ -124,7 +123,7 @@ func TestACurrentLogDoesNotVouchForAnOldStore(t *testing.T) {
 		if err := disk.RemoveAll(store); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := vfs.Clone(old[i], disk, store, store); err != nil {
+		if err := old[i].CopyTo(disk, store); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -147,7 +146,7 @@ func TestDisksThatAreProvedCurrentRaiseNoAlarm(t *testing.T) {
 
 	// One disk of three cannot lose a write.
 	disks := c.disks(east)
-	disks[0] = vfs.NewCrashableMem()
+	disks[0] = memfs.NewCrashable()
 	c.crashWith(east, disks)
 	c.converge()
 	for _, region := range []pb.Region{east, west} {

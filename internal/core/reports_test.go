@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -23,7 +22,7 @@ func TestAVouchThatCannotBeRecordedNamesAWayOut(t *testing.T) {
 		"vouch for two disks": {2, func(c *cluster, survivor *node, _ []*node) { c.doAt(survivor, vouch("disks")) }},
 		"start two empty nodes": {1, func(c *cluster, _ *node, lost []*node) {
 			for _, n := range lost {
-				c.startNode(east, n, vfs.NewCrashableMem())
+				c.startNode(east, n, memfs.NewCrashable())
 			}
 		}},
 	} {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -122,7 +122,7 @@ func TestAReseedWaitsForRoomAndKeepsTheOldRecordsMeanwhile(t *testing.T) {
 	c, tenants := returnPastTheBudget(t)
 	setFree := func(bytes uint64) {
 		for _, n := range c.nodes[east] {
-			n.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: bytes})
+			n.disk.SetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: bytes})
 		}
 	}
 	c.slowLink(250 * time.Millisecond) // a node measures its disk once a second
@@ -147,7 +147,7 @@ func TestAReseedOutlivesPowerLossesBeforeAndAfterItsSwitch(t *testing.T) {
 	// This node's replicas come back from Raft snapshots, which have both the old keys and the staged ones.
 	wiped := c.nodes[east][2]
 	wiped.kill()
-	c.startNode(east, wiped, vfs.NewCrashableMem())
+	c.startNode(east, wiped, memfs.NewCrashable())
 	c.converge()
 	c.eventually("the replicas have caught up", wiped.core.Ready)
 	c.requireRecords(east, "old", tenants[:]...)

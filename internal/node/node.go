@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/certs"
@@ -26,6 +25,7 @@ import (
 	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/system/direct"
 	"tidewell.dev/homeport/internal/system/memory"
+	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/pace"
 	"tidewell.dev/homeport/internal/system/pagecache"
 	"tidewell.dev/homeport/internal/system/quiet"
@@ -118,7 +118,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
 	}
 	return core.Start(p, core.Config{
-		FS: direct.New(pagecache.New(vfs.Default)), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
+		FS: direct.New(pagecache.New(osfs.FS{})), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
 		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)), TenantBytes: int(memory.Tenants(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,

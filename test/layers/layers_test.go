@@ -34,7 +34,8 @@ var rows = [][]string{
 	{"core/quota"},
 	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/engine", "proto"},
-	{"core/replica/durable"},
+	{"core/replica/durable", "system/osfs"},
+	{"vfs"},
 }
 
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a
@@ -43,7 +44,7 @@ func inCore(part string) bool {
 	if part == "core/engine/enginetest" {
 		return false // only tests import it
 	}
-	return part == "core" || strings.HasPrefix(part, "core/") || part == "machine" || part == "codec"
+	return part == "core" || strings.HasPrefix(part, "core/") || part == "machine" || part == "codec" || part == "vfs"
 }
 
 var (

@@ -21,7 +21,7 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: delete segments before the switch of manifests is synced",
-		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, fs.PathDir(paths[0]))", "return nil"}},
+		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, filepath.Dir(paths[0]))", "return nil"}},
 		storeFaults,
 	},
 	{

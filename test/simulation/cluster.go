@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
@@ -15,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -42,7 +42,7 @@ type process struct {
 	// unreadable has parts of the names of the files that its disks fail to read just now.
 	unreadable []string
 	// oldDisk is a copy from some earlier time.
-	oldDisk *vfs.MemFS
+	oldDisk *memfs.FS
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
 	// unproved says that it has restarted without the watermark's proof, or on another disk.

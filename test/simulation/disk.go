@@ -8,15 +8,17 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 const diskBytes = 100 << 30
 
 // disk is a file system in memory that knows what was synced.
 type disk struct {
-	files *vfs.MemFS
+	files *memfs.FS
 	// failing makes every sync of the store's log fail.
 	failing atomic.Bool
 	// filler, if set, has taken all the room that there was.
@@ -31,25 +33,25 @@ type filler struct {
 	refused *regexp.Regexp
 }
 
-func newDisk() *disk { return diskOf(vfs.NewCrashableMem()) }
+func newDisk() *disk { return diskOf(memfs.NewCrashable()) }
 
-func diskOf(files *vfs.MemFS) *disk {
+func diskOf(files *memfs.FS) *disk {
 	d := &disk{files: files}
 	d.setFree(diskBytes / 2)
 	return d
 }
 
 func (d *disk) setFree(bytes uint64) {
-	d.files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: bytes, UsedBytes: diskBytes - bytes})
+	d.files.SetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: bytes, UsedBytes: diskBytes - bytes})
 }
 
 // synced returns what a power loss would leave. It keeps none of the rest.
-func (d *disk) synced() *vfs.MemFS { return d.files.CrashClone(vfs.CrashCloneCfg{}) }
+func (d *disk) synced() *memfs.FS { return d.files.CrashClone(memfs.Crash{}) }
 
 // mount shows every operation to watch, before it is made.
 func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
 	d := p.disk
-	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return d.files.Faulty(func(op errorfs.Op) error {
 		watch(op)
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
@@ -59,7 +61,7 @@ func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
 			return syscall.EIO
 		}
 		return d.findRoom(op)
-	}))
+	})
 }
 
 func (d *disk) findRoom(op errorfs.Op) error {

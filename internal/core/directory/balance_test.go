@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 const (

@@ -8,12 +8,11 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -33,7 +33,7 @@ type region struct {
 type node struct {
 	name, zone string
 	peer       machine.Peer
-	disk       *vfs.MemFS
+	disk       *memfs.FS
 	machine    *sim.Machine
 	host       *replica.Host
 	*Service
@@ -134,7 +134,7 @@ func settledRegion(t *testing.T, zones string, shards int) *region {
 
 func (r *region) newNode(zone rune) *node {
 	name := fmt.Sprint(r.site, "-", len(r.nodes))
-	n := &node{name: name, peer: machine.Peer{Site: r.site, Address: name + ":1"}, disk: vfs.NewCrashableMem()}
+	n := &node{name: name, peer: machine.Peer{Site: r.site, Address: name + ":1"}, disk: memfs.NewCrashable()}
 	if zone != '.' {
 		n.zone = string(zone)
 	}
@@ -166,8 +166,8 @@ func (r *region) start(nodes ...*node) {
 }
 
 // crashed returns what a power cut would leave of the node's disk.
-func (n *node) crashed() *vfs.MemFS {
-	return n.disk.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(0, 0))})
+func (n *node) crashed() *memfs.FS {
+	return n.disk.CrashClone(memfs.Crash{RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
 func (r *region) kill(nodes ...*node) {
@@ -187,7 +187,7 @@ func (r *region) kill(nodes ...*node) {
 func (r *region) wipe(nodes ...*node) {
 	r.kill(nodes...)
 	for _, n := range nodes {
-		n.disk = vfs.NewCrashableMem()
+		n.disk = memfs.NewCrashable()
 	}
 }
 

@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func (r *region) layout() (layout [][]string) {
@@ -89,7 +88,7 @@ func TestADirectoryFromOldDisksDoesNotReviveOldPlacements(t *testing.T) {
 	r.must(put("app", "secret"))
 	r.world.Run(2 * keepGap)
 	founders := slices.Clone(r.nodes)
-	var old []*vfs.MemFS
+	var old []*memfs.FS
 	for _, n := range founders {
 		old = append(old, n.crashed())
 	}
@@ -181,7 +180,7 @@ func TestAForgottenMoveDoesNotFormTheShardAgain(t *testing.T) {
 	}
 	order("drain", destination)
 	r.settle()
-	old := []*vfs.MemFS{seated[0].crashed(), seated[1].crashed(), seated[2].crashed()}
+	old := []*memfs.FS{seated[0].crashed(), seated[1].crashed(), seated[2].crashed()}
 	order("add", destination)
 	order("drain", source)
 	r.settle()
@@ -299,7 +298,7 @@ func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
 
 // newMovedRegion returns one whose directory has moved from its second and third nodes to two new ones, and
 // the second's disk from before. That is a relic, which still counts the first as a voter.
-func newMovedRegion(t *testing.T) (r *region, added []*node, old *vfs.MemFS) {
+func newMovedRegion(t *testing.T) (r *region, added []*node, old *memfs.FS) {
 	r = settledRegion(t, "...", 2)
 	r.world.Run(2 * keepGap)
 	old = r.nodes[1].crashed()

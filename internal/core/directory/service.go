@@ -2,17 +2,17 @@ package directory
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/placement"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // DefaultReplaceAfter outlasts a reboot.
@@ -88,7 +88,7 @@ func New(m machine.Machine, c Config) *Service {
 	slices.SortFunc(s.founders.Members, byName)
 	slices.SortFunc(s.firstSeats, placement.Compare)
 	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
-	s.saved = chartFile{m: m, fs: c.FS, path: c.FS.PathJoin(c.Dir, chartsFile)}
+	s.saved = chartFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, chartsFile)}
 	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
 	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() bool { return true }

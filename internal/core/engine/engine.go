@@ -11,7 +11,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Config says where an engine keeps its files and what it may use.

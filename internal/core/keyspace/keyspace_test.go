@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/engine/segments"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // Every key of these tests starts with "ke".
@@ -64,7 +64,7 @@ func (m model) check(t *testing.T, who string, r Reader, start, end []byte) {
 type trial struct {
 	*testing.T
 	*rand.Rand
-	fs       *vfs.MemFS
+	fs       *memfs.FS
 	space    *Space
 	snapshot *Snapshot
 
@@ -136,7 +136,7 @@ func (r *trial) step() {
 	case n < 27:
 		r.replace()
 	case n < 28:
-		r.saved.check(r.T, "a reader after a crash", openSpace(r, r.fs.CrashClone(vfs.CrashCloneCfg{})), everything.Start, everything.End)
+		r.saved.check(r.T, "a reader after a crash", openSpace(r, r.fs.CrashClone(memfs.Crash{})), everything.Start, everything.End)
 	default:
 		r.write()
 	}
@@ -147,7 +147,7 @@ func (r *trial) step() {
 func TestASpaceIsAnOrderedMap(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), written: model{}}
+			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), fs: memfs.NewCrashable(), written: model{}}
 			r.space = openSpace(t, r.fs)
 			r.snapshot = r.space.Snapshot()
 			defer func() { r.snapshot.Close() }()
@@ -184,7 +184,7 @@ func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
 
 // Each batch moves a log of eight entries on by one, and sets "ken" to the newest. So a scan can tell a mixture of moments.
 func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
-	s := openSpace(t, vfs.NewMem())
+	s := openSpace(t, memfs.New())
 	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
 	var reached atomic.Uint64
 	read := func() {
@@ -224,7 +224,7 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 // Each batch writes some keys, or now and then drops them all.
 func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
 	const keys, batches, dropEvery = 400, 2000, 500
-	s := openSpace(t, vfs.NewMem())
+	s := openSpace(t, memfs.New())
 	key := func(k int) []byte { return fmt.Append(nil, "kem", k) }
 	value := func(n uint64, k int) []byte {
 		return append(binary.BigEndian.AppendUint64(nil, n), bytes.Repeat(key(k), 40)...)

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/lease"
@@ -19,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/core/witness"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -55,7 +54,7 @@ type cluster struct {
 type node struct {
 	name   string
 	region pb.Region
-	disk   *vfs.MemFS
+	disk   *memfs.FS
 	// length is its setting at its next start.
 	length lease.Length
 
@@ -81,7 +80,7 @@ func newCluster(t *testing.T, seed uint64, config lease.Config) *cluster {
 	c.world.Blocked = func(from, to machine.Peer) bool { return c.blocked[[2]machine.Site{from.Site, to.Site}] }
 	for _, region := range regions {
 		for i := range nodesPerRegion {
-			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("%s-%d", region.Name(), i), region: region, disk: vfs.NewCrashableMem()})
+			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("%s-%d", region.Name(), i), region: region, disk: memfs.NewCrashable()})
 		}
 	}
 	t.Cleanup(func() { c.kill(c.nodes...) })
@@ -146,7 +145,7 @@ func (c *cluster) kill(nodes ...*node) {
 	for _, n := range nodes {
 		if n.alive() {
 			n.machine.Kill()
-			n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{})
+			n.disk = n.disk.CrashClone(memfs.Crash{})
 			if err := n.host.Close(); err != nil {
 				c.t.Error(err)
 			}
@@ -168,18 +167,18 @@ func (c *cluster) resume(nodes ...*node) {
 
 // backUp copies the region's disks, and returns a function that kills it and puts the copies back.
 func (c *cluster) backUp(r pb.Region) (restore func()) {
-	var copies []*vfs.MemFS
+	var copies []*memfs.FS
 	for _, n := range c.region(r) {
-		copies = append(copies, n.disk.CrashClone(vfs.CrashCloneCfg{}))
+		copies = append(copies, n.disk.CrashClone(memfs.Crash{}))
 	}
-	return func() { c.replaceDisks(r, func(i int) *vfs.MemFS { return copies[i].CrashClone(vfs.CrashCloneCfg{}) }) }
+	return func() { c.replaceDisks(r, func(i int) *memfs.FS { return copies[i].CrashClone(memfs.Crash{}) }) }
 }
 
 func (c *cluster) wipe(r pb.Region) {
-	c.replaceDisks(r, func(int) *vfs.MemFS { return vfs.NewCrashableMem() })
+	c.replaceDisks(r, func(int) *memfs.FS { return memfs.NewCrashable() })
 }
 
-func (c *cluster) replaceDisks(r pb.Region, disk func(int) *vfs.MemFS) {
+func (c *cluster) replaceDisks(r pb.Region, disk func(int) *memfs.FS) {
 	c.kill(c.region(r)...)
 	for i, n := range c.region(r) {
 		n.disk = disk(i)

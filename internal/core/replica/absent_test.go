@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // armed returns a group of three whose watermarks are armed. If vouchAfter is set, all have the standing word.
@@ -117,17 +117,17 @@ func TestProvedReplicasGoOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 
 // Only a and b had the last writes. Whatever the third has proved about itself, it cannot stand in for them.
 func TestOneProvedReplicaIsNotEnough(t *testing.T) {
-	for name, spoil := range map[string]func(c *cluster, b *node, old *vfs.MemFS){
-		"an old disk":                 func(_ *cluster, b *node, old *vfs.MemFS) { b.disk = old },
-		"an old disk, after a reboot": func(c *cluster, b *node, old *vfs.MemFS) { c.kill(b); b.disk = old },
-		"an old disk, started twice after a reboot": func(c *cluster, b *node, old *vfs.MemFS) {
+	for name, spoil := range map[string]func(c *cluster, b *node, old *memfs.FS){
+		"an old disk":                 func(_ *cluster, b *node, old *memfs.FS) { b.disk = old },
+		"an old disk, after a reboot": func(c *cluster, b *node, old *memfs.FS) { c.kill(b); b.disk = old },
+		"an old disk, started twice after a reboot": func(c *cluster, b *node, old *memfs.FS) {
 			c.kill(b)
 			b.disk = old
 			c.start(b)
 			c.Run(2 * time.Second)
 			c.killProcess(b)
 		},
-		"an old disk, started twice": func(c *cluster, b *node, old *vfs.MemFS) {
+		"an old disk, started twice": func(c *cluster, b *node, old *memfs.FS) {
 			b.disk = old
 			c.start(b)
 			c.Run(2 * time.Second)

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
+	"tidewell.dev/homeport/internal/system/osfs"
 )
 
 // BenchmarkWrites offers orders, open-loop, to three real nodes on the real disk. Its figures are for
@@ -89,7 +89,7 @@ func (r *benchRun) start(b *testing.B) []*Group {
 	leaders := make([]*Group, benchGroups)
 	for i, p := range processes {
 		config := Config{
-			FS: vfs.Default, Dir: b.TempDir(), Cluster: "bench", MemoryBytes: 1 << 30,
+			FS: osfs.FS{}, Dir: b.TempDir(), Cluster: "bench", MemoryBytes: 1 << 30,
 			Resolve:         func(node string) (machine.Peer, bool) { return peers[node], true },
 			NewStateMachine: func(g *Group) StateMachine { return &orders{run: r, group: g} },
 		}

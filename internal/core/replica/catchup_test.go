@@ -3,31 +3,33 @@ package replica
 import (
 	"bytes"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // sizedDisk reports its files against a size. It refuses nothing, so a test must check what is used.
 type sizedDisk struct {
-	*vfs.MemFS
+	vfs.FS
+	files *memfs.FS // beneath any faults
 	bytes uint64
 }
 
-func (n *node) fileSystem() vfs.FS {
+func (n *node) sized(fs vfs.FS) vfs.FS {
 	if n.diskBytes == 0 {
-		return n.disk
+		return fs
 	}
-	return sizedDisk{n.disk, n.diskBytes}
+	return sizedDisk{fs, n.disk, n.diskBytes}
 }
 
 func (d sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	used := min(bytesUnder(d.MemFS, "/data"), d.bytes)
+	used := min(bytesUnder(d.files, "/data"), d.bytes)
 	return vfs.DiskUsage{AvailBytes: d.bytes - used, TotalBytes: d.bytes, UsedBytes: used}, nil
 }
 
@@ -37,7 +39,7 @@ func bytesUnder(fs vfs.FS, path string) (total uint64) {
 	}
 	names, _ := fs.List(path)
 	for _, name := range names {
-		total += bytesUnder(fs, fs.PathJoin(path, name))
+		total += bytesUnder(fs, filepath.Join(path, name))
 	}
 	return total
 }

@@ -14,11 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
@@ -50,7 +49,7 @@ type cluster struct {
 
 type node struct {
 	name  string
-	disk  *vfs.MemFS
+	disk  *memfs.FS
 	m     *sim.Machine
 	host  *Host // nil while it is down
 	lists map[GroupID]*list
@@ -78,7 +77,7 @@ func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
 		c.Logs = slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})
 	}
 	for i := range nodes {
-		c.nodes = append(c.nodes, &node{name: string(rune('a' + i)), disk: vfs.NewCrashableMem()})
+		c.nodes = append(c.nodes, &node{name: string(rune('a' + i)), disk: memfs.NewCrashable()})
 	}
 	for id := range groups {
 		c.placements, c.told = append(c.placements, nil), append(c.told, map[string]time.Duration{})
@@ -189,14 +188,14 @@ func (c *cluster) killProcess(nodes ...*node) {
 	}
 }
 
-func (n *node) copyOfDisk() *vfs.MemFS {
-	return n.disk.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(0, 0))})
+func (n *node) copyOfDisk() *memfs.FS {
+	return n.disk.CrashClone(memfs.Crash{RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
 func (c *cluster) wipe(nodes ...*node) {
 	c.kill(nodes...)
 	for _, n := range nodes {
-		n.disk = vfs.NewCrashableMem()
+		n.disk = memfs.NewCrashable()
 	}
 }
 

@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
@@ -144,7 +143,7 @@ func TestDiskFullComesEarlyAndGoes(t *testing.T) {
 		freeMiB uint64
 		full    bool
 	}{{600, false}, {500, true}, {600, true}, {700, false}} {
-		a.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: step.freeMiB << 20, TotalBytes: 8 << 30})
+		a.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: step.freeMiB << 20, TotalBytes: 8 << 30})
 		c.Run(2 * time.Second)
 		if p := a.host.Pressure(); p.DiskFull != step.full {
 			t.Fatalf("with %d MiB free: %+v", step.freeMiB, p)

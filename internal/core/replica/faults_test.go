@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 var (
@@ -49,7 +48,7 @@ func TestASeedReplays(t *testing.T) {
 type storm struct {
 	*cluster
 	over      bool
-	oldDisks  map[*node]*vfs.MemFS
+	oldDisks  map[*node]*memfs.FS
 	forgetful *node
 	// spoiledEntries has the group and the place of each value that was damaged in a log.
 	spoiledEntries [][2]int
@@ -62,7 +61,7 @@ func runFaults(t *testing.T, seed uint64) *cluster {
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
-	s := &storm{cluster: newCluster(t, seed, 3+int(seed%3), 3), oldDisks: map[*node]*vfs.MemFS{}}
+	s := &storm{cluster: newCluster(t, seed, 3+int(seed%3), 3), oldDisks: map[*node]*memfs.FS{}}
 	quick := s.Delay
 	s.Delay = func(from, to machine.Peer) time.Duration {
 		if !s.over && s.Rand.IntN(3000) == 0 {
@@ -175,7 +174,7 @@ func (s *storm) swapDisk(n *node) {
 		n.disk = old
 		delete(s.oldDisks, n)
 	} else {
-		n.disk = vfs.NewCrashableMem()
+		n.disk = memfs.NewCrashable()
 	}
 }
 

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
 
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // diskFormat is the version of everything in the data folder.
@@ -98,6 +98,6 @@ func (f *folder) writeIdentity(self identity) error {
 	return durable.WriteFile(f.fs, f.path(identityFile), append(text, '\n'))
 }
 
-func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 func (f *folder) close() error { return f.lock.Close() }

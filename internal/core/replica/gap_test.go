@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // loseAnEntry damages one entry in all three logs, and returns the acknowledged values after it once the group has gone on.
@@ -117,7 +117,7 @@ func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {
 
 // The damaged record is whole again with another replica's copy, but a later leader had replaced its entry.
 func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 3)
 	at := l.slot(2).at
 	data, _ := fs.UnsafeGetFileDataBuffer(s.path(at.segment))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -63,7 +64,7 @@ func (f *folder) writeGivenUp(id GroupID, entries []*raftpb.Entry, spare uint64)
 		}
 	}
 	dir := f.path(givenUpFolder)
-	path = f.fs.PathJoin(dir, fmt.Sprintf("%d-%d-%016x.jsonl", id, entries[0].GetIndex(), xxh3.Hash(text.Bytes())))
+	path = filepath.Join(dir, fmt.Sprintf("%d-%d-%016x.jsonl", id, entries[0].GetIndex(), xxh3.Hash(text.Bytes())))
 	if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < uint64(text.Len())+spare {
 		return path, syscall.ENOSPC
 	}

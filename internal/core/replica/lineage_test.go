@@ -3,16 +3,16 @@ package replica
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // forkedCluster has gone back to older disks and written on. It also returns a's disk from the history
 // that was forgotten, which is longer and has reached a higher term.
-func forkedCluster(t *testing.T) (c *cluster, rival *vfs.MemFS) {
+func forkedCluster(t *testing.T) (c *cluster, rival *memfs.FS) {
 	c = running(t, 3, 1)
 	c.settle()
 	before := len(c.history[0])
-	old := []*vfs.MemFS{c.nodes[0].copyOfDisk(), c.nodes[1].copyOfDisk(), c.nodes[2].copyOfDisk()}
+	old := []*memfs.FS{c.nodes[0].copyOfDisk(), c.nodes[1].copyOfDisk(), c.nodes[2].copyOfDisk()}
 	for range 3 {
 		c.kill(c.nodes...)
 		c.start(c.nodes...)

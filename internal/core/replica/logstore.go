@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // logStore is the one append-only file, in segments, that all groups' logs are written to. It is the
@@ -109,14 +110,14 @@ type write struct {
 }
 
 func (s *logStore) path(number uint32) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d.log", number))
+	return filepath.Join(s.dir, fmt.Sprintf("%010d.log", number))
 }
 
 // secretFile holds the secret (8) and its checksum (8).
 const secretFile = "SECRET"
 
 func (s *logStore) readSecret() (secret uint64, found bool) {
-	data, err := durable.ReadFile(s.fs, s.fs.PathJoin(s.dir, secretFile))
+	data, err := durable.ReadFile(s.fs, filepath.Join(s.dir, secretFile))
 	if err != nil || len(data) != 16 || binary.LittleEndian.Uint64(data[8:]) != xxh3.Hash(data[:8]) {
 		return 0, false
 	}
@@ -125,7 +126,7 @@ func (s *logStore) readSecret() (secret uint64, found bool) {
 
 func (s *logStore) writeSecret() error {
 	data := binary.LittleEndian.AppendUint64(nil, s.secret)
-	return durable.WriteFile(s.fs, s.fs.PathJoin(s.dir, secretFile), binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)))
+	return durable.WriteFile(s.fs, filepath.Join(s.dir, secretFile), binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)))
 }
 
 // writeEntry also records the term of the entry before, by which a start can tell what a fragment follows. See gap.go.
@@ -252,7 +253,7 @@ func (s *logStore) create(number uint32) (file vfs.File, length int64, err error
 		s.spares = s.spares[1:]
 		file, length, err = spare.file, spare.length, s.fs.Rename(s.path(spare.number), s.path(number))
 	} else {
-		file, err = s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+		file, err = s.fs.OpenReadWrite(s.path(number))
 	}
 	return file, length, errors.Join(err, durable.SyncFolder(s.fs, s.dir))
 }

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 const testSegmentBytes = 1 << 10
@@ -50,12 +52,12 @@ func recycle(t *testing.T, fs vfs.FS, payload []byte, padding int) *logStore {
 // document with them, and hopes that the log will end where one of them begins.
 func TestAPayloadInARecycledSegmentCannotPassForARecord(t *testing.T) {
 	const forgedGroup = 9
-	rehearsal := recycle(t, vfs.NewMem(), make([]byte, testSegmentBytes), 0)
+	rehearsal := recycle(t, memfs.New(), make([]byte, testSegmentBytes), 0)
 	rehearsal.writeMark(recordClear, forgedGroup)
 	forged := rehearsal.waiting[0].data
 
 	for padding := range 4 * len(forged) {
-		fs := vfs.NewMem()
+		fs := memfs.New()
 		recycle(t, fs, bytes.Repeat(forged, testSegmentBytes/len(forged)+1), padding)
 		if _, logs := openTestLog(t, fs); logs[forgedGroup] != nil || logs[1] == nil {
 			t.Fatalf("with %d bytes of padding, the log was read as %v", padding, logs)
@@ -65,7 +67,7 @@ func TestAPayloadInARecycledSegmentCannotPassForARecord(t *testing.T) {
 
 func TestDamageToAnyByteOfARecordIsToldFromATornEnd(t *testing.T) {
 	for offset := uint32(0); ; offset++ {
-		fs := vfs.NewMem()
+		fs := memfs.New()
 		s, _ := openTestLog(t, fs)
 		damaged := s.writeEntry(1, &raftpb.Entry{Index: new(uint64(1)), Term: new(uint64(1)), Data: []byte("first")}, 0)
 		s.writeEntry(1, &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("second")}, 0)

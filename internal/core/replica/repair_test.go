@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,10 +18,12 @@ import (
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func (n *node) mount() vfs.FS {
-	return errorfs.Wrap(n.fileSystem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return n.sized(n.disk.Faulty(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && n.unreadable != nil && n.unreadable(op.Path) {
 			return syscall.EIO
 		}
@@ -235,7 +236,7 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 
 // The log has entries 2 and 3 of term 1, then loses the record by which term 2 replaced the third, and has the fourth.
 func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s, _ := openTestLog(t, fs)
 	write := func(term, index, termBefore uint64) location {
 		return s.writeEntry(1, entryAt(term, index), termBefore)
@@ -261,7 +262,7 @@ func TestAGapIsNotClosedWithAnEntryThatWasReplacedInIt(t *testing.T) {
 
 // Entry 2 is damaged. Entries 3 and 4 of term 1 were replaced by term 2, whose third is damaged too. The checkpoint is of entry 6.
 func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s, _ := openTestLog(t, fs)
 	write := func(term, index, termBefore uint64) location {
 		return s.writeEntry(1, entryAt(term, index), termBefore)

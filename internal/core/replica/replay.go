@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 const (
@@ -116,7 +116,7 @@ func (s *logStore) list() (numbers []uint32, err error) {
 	names, err := s.fs.List(s.dir)
 	for _, name := range names {
 		var number uint32
-		if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && s.fs.PathJoin(s.dir, name) == s.path(number) {
+		if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && filepath.Join(s.dir, name) == s.path(number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -132,7 +132,7 @@ func (r *replay) readSegments() error {
 	}
 	starts := map[uint32]*segmentStart{}
 	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
-		file, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified) // one that is missing is all gap
+		file, err := s.fs.OpenReadWrite(s.path(number)) // one that is missing is all gap
 		if err != nil {
 			return refused(err)
 		}

@@ -8,9 +8,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // appendAtAStart opens the log and appends entries of a term to group 1, from the first index to the last. Each fills a sector.
@@ -38,17 +40,17 @@ func restartTestLog(t *testing.T, fs vfs.FS) (*logStore, *raftLog) {
 }
 
 // failing fails one kind of operation on the first segment.
-func failing(fs vfs.FS, kind errorfs.OpKind, err error) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+func failing(fs *memfs.FS, kind errorfs.OpKind, err error) vfs.FS {
+	return fs.Faulty(func(op errorfs.Op) error {
 		if op.Kind == kind && strings.HasSuffix(op.Path, "0000000001.log") {
 			return err
 		}
 		return nil
-	}))
+	})
 }
 
 func TestALogOfOneSegmentOutlivesItsFirstRecord(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s, _ := appendAtAStart(t, fs, 1, 1, 5)
 	data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
 	data[3] ^= 1
@@ -67,7 +69,7 @@ func furthest(l *raftLog) uint64 {
 }
 
 func TestAnEndThatCannotBeReadIsAGap(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	appendAtAStart(t, fs, 1, 1, 5)
 	if s, _ := restartTestLog(t, failing(fs, errorfs.OpFileReadAt, syscall.EIO)); s.lastGap != 1 {
 		t.Fatal("the read errors passed for the end of the log")
@@ -81,7 +83,7 @@ func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
 		}
 		return entries
 	}
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 5)
 	data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
 	end := data[l.slot(3).at.offset:]
@@ -103,7 +105,7 @@ func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
 func TestASegmentThatTheDiskFailsIsAGapOnlyIfItWasRead(t *testing.T) {
 	for name, kind := range map[string]errorfs.OpKind{"open": errorfs.OpOpen, "stat": errorfs.OpFileStat, "sync": errorfs.OpFileSyncData} {
 		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
+			fs := memfs.New()
 			appendAtAStart(t, fs, 1, 1, 2)
 			appendAtAStart(t, fs, 1, 3, 4)
 			for _, refusal := range []error{syscall.EACCES, syscall.EMFILE} {

@@ -6,9 +6,8 @@ import (
 	"io/fs"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Something else can fill a disk faster than DiskFull is noticed, and replication goes on filling it
@@ -79,7 +78,7 @@ func (r *reserve) renew(disk vfs.DiskUsage) (spent bool, err error) {
 }
 
 func (r *reserve) take(size uint64) error {
-	file, err := r.folder.fs.Create(r.folder.path(reserveFile), vfs.WriteCategoryUnspecified)
+	file, err := r.folder.fs.Create(r.folder.path(reserveFile))
 	if err != nil {
 		return err
 	}

@@ -10,17 +10,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
 	setFree := func(n *node, bytes uint64) {
-		n.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 8 << 30})
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 8 << 30})
 	}
 	restartFull := func(nodes ...*node) {
 		c.kill(nodes...)
@@ -91,13 +92,13 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (er
 		used.Store(math.MinInt64)
 	}
 	config := c.config(n)
-	config.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	config.FS = n.disk.Faulty(func(op errorfs.Op) error {
 		grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 		if grows && used.Add(1) > writes {
 			return syscall.ENOSPC
 		}
 		return nil
-	}))
+	})
 	m := c.Start(n.name, machine.Peer{Site: machine.East, Address: n.name}, 0)
 	var host *Host
 	n.lists = map[GroupID]*list{}
@@ -114,7 +115,7 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (er
 		}
 	}
 	m.Kill()
-	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	n.disk = n.disk.CrashClone(memfs.Crash{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	if host != nil {
 		_ = host.Close() // only to release the folder
 	}

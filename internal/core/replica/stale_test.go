@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // drop loses the messages that match, until the returned function is called.
@@ -43,7 +42,7 @@ func TestAReplicaFromALostMoveDoesNotStopTheGroup(t *testing.T) {
 	c := running(t, 4, 1)
 	c.settle()
 	d := c.node("d")
-	var old []*vfs.MemFS
+	var old []*memfs.FS
 	for _, n := range c.nodes[:3] {
 		old = append(old, n.copyOfDisk())
 	}

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func FuzzEnvelope(f *testing.F) {
@@ -39,7 +39,7 @@ func FuzzEnvelope(f *testing.F) {
 func FuzzReplay(f *testing.F) {
 	f.Add([]byte{6, recordEntry, 1, 1, 1, 0, 0, 4, recordHead, 1, 8, 1, 2, recordClear, 1, 2, recordErase, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fs, quiet := vfs.NewMem(), slog.New(slog.DiscardHandler)
+		fs, quiet := memfs.New(), slog.New(slog.DiscardHandler)
 		s, _, err := openLogStore(fs, "/", 64, rand.Uint64, quiet)
 		if err != nil {
 			t.Fatal(err)

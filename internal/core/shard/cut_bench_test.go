@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/packing"
@@ -21,6 +19,8 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/system/osfs"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -93,7 +93,7 @@ func startNode(b *testing.B) *node {
 	at := machine.Peer{Site: machine.East, Address: "a"}
 	m := n.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{
-		FS: smallDisk{vfs.Default, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share / 4),
+		FS: smallDisk{osfs.FS{}, n}, Dir: n.dir, Cluster: "test", MemoryBytes: int64(nodeMemory * *share / 4),
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()

@@ -6,20 +6,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // lone is a shard of one copy, with no mirror to keep from it what it must refuse by itself.
 type lone struct {
-	disk *vfs.MemFS
+	disk *memfs.FS
 	*Shard
 	t     *testing.T
 	world *sim.World
@@ -35,7 +34,7 @@ func (unobserved) Closed(*Shard)            {}
 const loneMemoryBytes = 1 << 20
 
 func startLone(t *testing.T, region pb.Region, memoryBytes int64) *lone {
-	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: vfs.NewMem()}
+	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: memfs.New()}
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
 	host, err := replica.Open(m, replica.Config{

@@ -1,6 +1,6 @@
 package direct
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import "tidewell.dev/homeport/internal/vfs"
 
 // New returns fs: macOS has no such requests.
 func New(fs vfs.FS) vfs.FS { return fs }

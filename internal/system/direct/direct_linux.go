@@ -8,8 +8,9 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 const (
@@ -39,8 +40,8 @@ func New(fs vfs.FS) vfs.FS {
 }
 
 // OpenReadWrite implements vfs.FS.
-func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	ordinary, err := fs.FS.OpenReadWrite(name, category, options...)
+func (fs *fileSystem) OpenReadWrite(name string) (vfs.File, error) {
+	ordinary, err := fs.FS.OpenReadWrite(name)
 	if err != nil || !strings.HasSuffix(name, ".log") {
 		return ordinary, err
 	}

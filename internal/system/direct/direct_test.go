@@ -7,7 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/system/osfs"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Two files are appended to as the log does it: in any sizes, some with a stride of zeros after them,
@@ -18,12 +19,12 @@ func TestWhatWasAppendedReadsBack(t *testing.T) {
 		path    string
 		content []byte
 	}
-	fs, source := New(vfs.Default), rand.NewChaCha8([32]byte{})
+	fs, source := New(osfs.FS{}), rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	var logs []*log
 	for _, name := range []string{"1.log", "2.log"} {
 		path := filepath.Join(t.TempDir(), name)
-		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := fs.OpenReadWrite(path)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -3,11 +3,11 @@
 package pagecache
 
 import (
-	"slices"
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/system/osfs"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // mostBytes bounds one call, during which its thread cannot be asked to stop.
@@ -15,20 +15,20 @@ const mostBytes = 256 << 10
 
 // New wraps the real file system. A file that is opened for random reads is read quietly when the kernel's
 // cache has the bytes, and as usual when that would block. It must not be closed during a read.
-func New(fs vfs.FS) vfs.FS { return &fileSystem{FS: fs} }
+func New(fs osfs.FS) vfs.FS { return &fileSystem{FS: fs} }
 
 type fileSystem struct {
-	vfs.FS
+	osfs.FS
 	// unable says that this file system or this kernel cannot promise not to block.
 	unable atomic.Bool
 }
 
-func (fs *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	opened, err := fs.FS.Open(name, options...)
-	if err != nil || !slices.Contains(options, vfs.RandomReadsOption) {
-		return opened, err
+func (fs *fileSystem) OpenForRandomReads(name string) (vfs.File, error) {
+	opened, err := fs.FS.OpenForRandomReads(name)
+	if err != nil {
+		return nil, err
 	}
-	return &file{File: opened, fs: fs, fd: opened.Fd()}, nil
+	return &file{File: opened, fs: fs, fd: opened.(osfs.File).Fd()}, nil
 }
 
 type file struct {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/system/osfs"
 )
 
 func TestAReadIsWholeOrSaysWhereTheFileEnds(t *testing.T) {
@@ -15,7 +15,7 @@ func TestAReadIsWholeOrSaysWhereTheFileEnds(t *testing.T) {
 	if err := os.WriteFile(path, []byte("0123456789"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, err := New(vfs.Default).Open(path, vfs.RandomReadsOption)
+	file, err := New(osfs.FS{}).OpenForRandomReads(path)
 	if err != nil {
 		t.Fatal(err)
 	}

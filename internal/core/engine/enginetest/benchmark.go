@@ -12,9 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/usage"
 )
 
@@ -82,7 +81,7 @@ func (n *node) makeShards() {
 }
 
 func (n *node) start() {
-	c, err := prepare(n, vfs.Default, n.dir)
+	c, err := prepare(n, osfs.FS{}, n.dir)
 	n.must(err)
 	c.MemoryBytes, c.UnsavedBytes = n.memoryBytes, min(n.memoryBytes/16, 64<<20)
 	n.engine, err = n.open(c)

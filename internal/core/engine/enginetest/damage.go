@@ -9,9 +9,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 const storeDir = dataDir + "/store/"
@@ -58,7 +58,7 @@ func (r *trial) spoil(fs vfs.FS) {
 	default:
 		data[at] ^= 1 << r.IntN(8)
 	}
-	file, err := fs.Create(storeDir+name, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(storeDir + name)
 	r.must(err)
 	_, err = file.Write(data)
 	r.must(errors.Join(err, file.Close()))
@@ -67,7 +67,7 @@ func (r *trial) spoil(fs vfs.FS) {
 // spreadDamage saves and compacts over spoiled files before anything has read them. Neither may give their bytes a new
 // checksum. One spoiled file may cost nothing but values, and Repair must mend those.
 func spreadDamage(t *testing.T, open engine.Opener, seed uint64) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	r := newTrial(t, open, seed, fs)
 	for r.grow(8); len(r.fileNames(fs)) == 0; {
 		r.grow(1)

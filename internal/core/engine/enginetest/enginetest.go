@@ -7,16 +7,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 const dataDir = "data"
@@ -33,11 +35,11 @@ func Open(t testing.TB, open engine.Opener, fs vfs.FS, dir string) (engine.Engin
 
 func prepare(t testing.TB, fs vfs.FS, dir string) (engine.Config, error) {
 	c := engine.Config{
-		FS: fs, Dir: fs.PathJoin(dir, "store"),
+		FS: fs, Dir: filepath.Join(dir, "store"),
 		Log: slog.New(slog.DiscardHandler),
 	}
 	err := fs.MkdirAll(c.Dir, 0o700)
-	for _, name := range []string{dir, fs.PathDir(dir)} {
+	for _, name := range []string{dir, filepath.Dir(dir)} {
 		folder, openErr := fs.OpenDir(name)
 		if openErr != nil {
 			return c, openErr
@@ -66,7 +68,7 @@ func Run(t *testing.T, open engine.Opener) {
 }
 
 func orderedMap(t *testing.T, open engine.Opener, seed uint64) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	r := newTrial(t, open, seed, fs)
 	for range 8 {
 		viewed := r.space()
@@ -93,16 +95,16 @@ func orderedMap(t *testing.T, open engine.Opener, seed uint64) {
 // powerLoss copies the disk before many of the operations that change it, keeping some of what is not yet synced.
 func powerLoss(t *testing.T, open engine.Opener, seed uint64) {
 	var mu sync.Mutex
-	var images []*vfs.MemFS
-	disk, luck := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 1))
-	r := newTrial(t, open, seed, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	var images []*memfs.FS
+	disk, luck := memfs.NewCrashable(), rand.New(rand.NewPCG(seed, 1))
+	r := newTrial(t, open, seed, disk.Faulty(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt || luck.IntN(16) == 0) {
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
+			images = append(images, disk.CrashClone(memfs.Crash{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
 		}
 		return nil
-	})))
+	}))
 	for range 12 {
 		id := r.space()
 		next, _, do := r.change(id)
@@ -117,7 +119,7 @@ func powerLoss(t *testing.T, open engine.Opener, seed uint64) {
 			r.recovers(image, id, next)
 		}
 		r.models[id] = next
-		r.recovers(disk.CrashClone(vfs.CrashCloneCfg{}), 0, nil)
+		r.recovers(disk.CrashClone(memfs.Crash{}), 0, nil)
 	}
 }
 
@@ -130,7 +132,7 @@ func (r *trial) recovers(image vfs.FS, changing engine.SpaceID, orElse model) {
 
 // damage flips a bit. Once the values that it costs are supplied, every space must hold just what it did.
 func damage(t *testing.T, open engine.Opener, seed uint64) {
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	r := newTrial(t, open, seed, disk)
 	r.grow(10)
 	r.close()
@@ -144,7 +146,7 @@ func damage(t *testing.T, open engine.Opener, seed uint64) {
 	}
 }
 
-func (r *trial) flipABit(disk *vfs.MemFS) {
+func (r *trial) flipABit(disk *memfs.FS) {
 	names, err := disk.List(dataDir + "/store")
 	r.must(err)
 	slices.Sort(names)
@@ -159,7 +161,7 @@ func (r *trial) flipABit(disk *vfs.MemFS) {
 // concurrentReaders has each Save move a log on by one entry, and set two other keys to its number.
 func concurrentReaders(t *testing.T, open engine.Opener, seed uint64) {
 	const saves, entries = 150, 40
-	space := newTrial(t, open, seed, vfs.NewMem()).engine.Space(engine.SpaceOf([]byte("ke")))
+	space := newTrial(t, open, seed, memfs.New()).engine.Space(engine.SpaceOf([]byte("ke")))
 	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
 	var saved atomic.Uint64
 	var readers sync.WaitGroup

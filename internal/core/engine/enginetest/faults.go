@@ -8,9 +8,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 var effort = flag.Uint64("effort", 1, "how many times the usual number of seeds the attacks on an engine get")
@@ -62,14 +61,14 @@ type mishap struct {
 // failEverywhere repeats an attempt on copies of one disk, which fails at its first operation, then at its second, and so on.
 func failEverywhere(attempt func(r *trial, disk *faultyDisk, allowed int) mishap) func(*testing.T, engine.Opener, uint64) {
 	return func(t *testing.T, open engine.Opener, seed uint64) {
-		files := vfs.NewCrashableMem()
+		files := memfs.NewCrashable()
 		origin := newTrial(t, open, seed, files)
 		for origin.grow(5); !origin.engine.Stats().CompactionDue; {
 			origin.grow(1)
 		}
 		origin.close()
 		for allowed, reached := 0, true; reached; allowed++ {
-			disk := newFaultyDisk(files.CrashClone(vfs.CrashCloneCfg{}), rand.New(rand.NewPCG(seed, uint64(allowed))))
+			disk := newFaultyDisk(files.CrashClone(memfs.Crash{}), rand.New(rand.NewPCG(seed, uint64(allowed))))
 			r := newTrial(t, open, seed+1000, disk)
 			maps.Copy(r.models, origin.models)
 			m := attempt(r, disk, allowed)
@@ -136,7 +135,7 @@ func (r *trial) survive(disk *faultyDisk, m mishap) {
 
 // lifeAfterLife keeps one disk through many failures, so that each start meets what the last ones left behind.
 func lifeAfterLife(t *testing.T, open engine.Opener, seed uint64) {
-	disk := newFaultyDisk(vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 1)))
+	disk := newFaultyDisk(memfs.NewCrashable(), rand.New(rand.NewPCG(seed, 1)))
 	r := newTrial(t, open, seed, disk)
 	for range 15 {
 		r.grow(r.IntN(3))

@@ -4,14 +4,16 @@ import (
 	"math/rand/v2"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // faultyDisk refuses operations from a chosen one on. It is for one goroutine.
 type faultyDisk struct {
 	vfs.FS
-	files  *vfs.MemFS
+	files  *memfs.FS
 	random *rand.Rand
 
 	// So many operations succeed, and then so many are refused.
@@ -23,9 +25,9 @@ type faultyDisk struct {
 	removed []string
 }
 
-func newFaultyDisk(files *vfs.MemFS, random *rand.Rand) *faultyDisk {
+func newFaultyDisk(files *memfs.FS, random *rand.Rand) *faultyDisk {
 	d := &faultyDisk{files: files, random: random}
-	d.FS = errorfs.Wrap(files, errorfs.InjectorFunc(d.inject))
+	d.FS = files.Faulty(d.inject)
 	return d
 }
 
@@ -63,24 +65,24 @@ func needsRoom(kind errorfs.OpKind) bool {
 }
 
 // afterPowerLoss returns a disk with all that was synced, and with none, half or all of the rest.
-func (d *faultyDisk) afterPowerLoss() *vfs.MemFS {
+func (d *faultyDisk) afterPowerLoss() *memfs.FS {
 	percent := 50 * d.random.IntN(3)
-	image := d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: d.random})
+	image := d.files.CrashClone(memfs.Crash{UnsyncedDataPercent: percent, RNG: d.random})
 	// CrashClone brings back every file whose removal was not synced. A real disk may not.
 	for _, name := range d.removed {
 		if _, err := d.files.Stat(name); err != nil && d.random.IntN(100) < percent {
 			_ = image.Remove(name) // it may never have reached the disk
 		}
 	}
-	return image.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.random})
+	return image.CrashClone(memfs.Crash{UnsyncedDataPercent: 100, RNG: d.random})
 }
 
-func (d *faultyDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.tearing(func(fs vfs.FS) (vfs.File, error) { return fs.Create(name, category) })
+func (d *faultyDisk) Create(name string) (vfs.File, error) {
+	return d.tearing(func(fs vfs.FS) (vfs.File, error) { return fs.Create(name) })
 }
 
-func (d *faultyDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.tearing(func(fs vfs.FS) (vfs.File, error) { return fs.OpenReadWrite(name, category, options...) })
+func (d *faultyDisk) OpenReadWrite(name string) (vfs.File, error) {
+	return d.tearing(func(fs vfs.FS) (vfs.File, error) { return fs.OpenReadWrite(name) })
 }
 
 func (d *faultyDisk) tearing(open func(vfs.FS) (vfs.File, error)) (vfs.File, error) {

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // countingDisk counts the files that are open, since a deleted one keeps its room until it is closed.
@@ -21,17 +21,21 @@ type countingDisk struct {
 	refused string
 }
 
-func newCountingDisk() *countingDisk { return &countingDisk{FS: vfs.NewMem()} }
+func newCountingDisk() *countingDisk { return &countingDisk{FS: memfs.New()} }
 
-func (d *countingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (d *countingDisk) Create(name string) (vfs.File, error) {
 	if d.refused != "" && strings.Contains(name, d.refused) {
 		return nil, syscall.ENOSPC
 	}
-	return d.counted(d.FS.Create(name, category))
+	return d.counted(d.FS.Create(name))
 }
 
-func (d *countingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.counted(d.FS.Open(name, options...))
+func (d *countingDisk) Open(name string) (vfs.File, error) {
+	return d.counted(d.FS.Open(name))
+}
+
+func (d *countingDisk) OpenForRandomReads(name string) (vfs.File, error) {
+	return d.counted(d.FS.OpenForRandomReads(name))
 }
 
 func (d *countingDisk) counted(file vfs.File, err error) (vfs.File, error) {

@@ -3,17 +3,17 @@ package enginetest
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // Spoil lets damage change a file's bytes in place, and makes that outlast a power loss.
-func Spoil(disk *vfs.MemFS, path string, damage func(data []byte)) error {
+func Spoil(disk *memfs.FS, path string, damage func(data []byte)) error {
 	data, err := disk.UnsafeGetFileDataBuffer(path)
 	if err != nil {
 		return err
 	}
 	damage(data)
-	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := disk.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 var spaceIDs = []engine.SpaceID{0, 7, 0xfffe}

@@ -4,15 +4,15 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/system/osfs"
 )
 
 // BenchmarkColdCheckpoint saves a thousandth of a million keys, evenly spread, while no cache has the index.
 func BenchmarkColdCheckpoint(b *testing.B) {
-	e, err := Open(engine.Config{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 64 << 20, UnsavedBytes: 8 << 20, Log: slog.Default()})
+	e, err := Open(engine.Config{FS: osfs.FS{}, Dir: b.TempDir(), MemoryBytes: 64 << 20, UnsavedBytes: 8 << 20, Log: slog.Default()})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -27,7 +27,7 @@ func BenchmarkColdCheckpoint(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()
 		for _, seg := range s.current.Load().segments {
-			_ = unix.Fadvise(int(seg.file.(vfs.File).Fd()), 0, 0, unix.FADV_DONTNEED)
+			_ = unix.Fadvise(int(seg.file.(osfs.File).Fd()), 0, 0, unix.FADV_DONTNEED)
 		}
 		b.StartTimer()
 		save(i, 1000)

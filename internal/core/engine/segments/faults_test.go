@@ -4,16 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func TestFaults(t *testing.T) { enginetest.RunFaults(t, Open) }
 
 // A delta names the keys that it deletes, and is copied until its base is rewritten. That may take a day, and the last copy lasts another.
 func TestADeletedKeyLeavesTheDiskWithinTwoDays(t *testing.T) {
-	disk, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
+	disk, now := memfs.New(), time.Unix(1_800_000_000, 0)
 	s := newSubject(t, 1, disk)
 	s.store.wall = func() time.Time { return now }
 	s.churn(1000, 1000)
@@ -36,7 +36,7 @@ func TestAFewDeletesFreeRoomOnAFullDisk(t *testing.T) {
 		"small": {TotalBytes: 400 << 20, AvailBytes: 4 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
+			fs := memfs.New()
 			s := newSubject(t, 1, fs)
 			puts, deletes := enginetest.Edit{Pairs: map[string][]byte{}}, enginetest.Edit{Pairs: map[string][]byte{}}
 			for i := range 1000 {
@@ -46,7 +46,7 @@ func TestAFewDeletesFreeRoomOnAFullDisk(t *testing.T) {
 			}
 			s.save(puts)
 			before := s.space.current.Load().size
-			fs.TestingSetDiskUsage(disk)
+			fs.SetDiskUsage(disk)
 			s.save(deletes)
 			s.compact()
 			if freed := before - s.space.current.Load().size; freed < 30_000 {

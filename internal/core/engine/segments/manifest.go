@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
@@ -30,7 +31,7 @@ const (
 )
 
 func (s *space) manifestPath() string {
-	return s.store.fs.PathJoin(s.store.dir, fmt.Sprintf(manifestName, s.id))
+	return filepath.Join(s.store.dir, fmt.Sprintf(manifestName, s.id))
 }
 
 func (s *space) manifestPaths() []string {
@@ -45,7 +46,7 @@ func (s *space) segmentPaths(number uint64, mirrored bool) []string {
 }
 
 func (s *space) segmentPath(number uint64) string {
-	return s.store.fs.PathJoin(s.store.dir, fmt.Sprintf(segmentName, s.id, number))
+	return filepath.Join(s.store.dir, fmt.Sprintf(segmentName, s.id, number))
 }
 
 // stageManifest does all that takes room, and changes nothing that the next start would find.

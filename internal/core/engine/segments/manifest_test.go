@@ -4,16 +4,15 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // Most damage to a manifest leads to a block that fails its own checksum. A changed bound of a page does
 // not: reads would look in the wrong page, and say that a record does not exist.
 func TestDamageToAnyByteOfAManifestIsNoticed(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := memfs.New()
 	s := newSubject(t, 1, fs)
 	edit := enginetest.Edit{Pairs: map[string][]byte{}}
 	for n := range 200 {

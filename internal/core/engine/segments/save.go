@@ -3,9 +3,8 @@ package segments
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // A section is the keys that start with the same few bytes: one table of one replica. A large section's

@@ -6,9 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // segment is a file of values and blocks, as one version sees it. It has no keys, no checksums and no framing

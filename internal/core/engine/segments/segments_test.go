@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/vfs"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 func TestConformance(t *testing.T) { enginetest.Run(t, Open) }
@@ -160,7 +162,7 @@ func (s *subject) audit() {
 // Checkpoints come between the steps of sweeps, and views outlive the segments that they read.
 func TestChurnAndCompactionKeepEveryKeyAndCountEveryByte(t *testing.T) {
 	for seed := range uint64(6) {
-		s := newSubject(t, seed, vfs.NewMem())
+		s := newSubject(t, seed, memfs.New())
 		interrupted := 0
 		for range 8 {
 			view, then := s.space.View(), maps.Clone(s.model)
@@ -183,15 +185,15 @@ func TestChurnAndCompactionKeepEveryKeyAndCountEveryByte(t *testing.T) {
 }
 
 func TestAPowerLossDuringACompactionLosesNothing(t *testing.T) {
-	var images []*vfs.MemFS
+	var images []*memfs.FS
 	var watching bool
-	disk, luck := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	s := newSubject(t, 1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk, luck := memfs.NewCrashable(), rand.New(rand.NewPCG(1, 1))
+	s := newSubject(t, 1, disk.Faulty(func(op errorfs.Op) error {
 		if watching && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
+			images = append(images, disk.CrashClone(memfs.Crash{UnsyncedDataPercent: 50 * luck.IntN(3), RNG: luck}))
 		}
 		return nil
-	})))
+	}))
 	for range 8 {
 		s.churn(400, 800)
 	}
@@ -207,15 +209,15 @@ func TestAPowerLossDuringACompactionLosesNothing(t *testing.T) {
 // Each write in turn finds the disk full. The space must go on as it was, in this process and in the next.
 func TestACompactionThatFailsLosesNothing(t *testing.T) {
 	for failing, failed := 1, true; failed; failing++ {
-		disk, countdown := vfs.NewMem(), -1
-		s := newSubject(t, 1, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		disk, countdown := memfs.New(), -1
+		s := newSubject(t, 1, disk.Faulty(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 				if countdown--; countdown == 0 {
 					return syscall.ENOSPC
 				}
 			}
 			return nil
-		})))
+		}))
 		for range 8 {
 			s.churn(200, 400)
 		}
@@ -230,7 +232,7 @@ func TestACompactionThatFailsLosesNothing(t *testing.T) {
 }
 
 func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
 	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
@@ -244,7 +246,7 @@ func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
 }
 
 func TestALogIsNeverCopied(t *testing.T) {
-	s := newSubject(t, 1, vfs.NewMem())
+	s := newSubject(t, 1, memfs.New())
 	const runs, runBytes, kept = 40, 1000, 10
 	entry := func(n int) string { return fmt.Sprintf("kesl%08d", n) }
 	for save := range 100 {
@@ -265,7 +267,7 @@ func TestALogIsNeverCopied(t *testing.T) {
 
 func TestAnIndexLargerThanMemoryStaysWithinItsShare(t *testing.T) {
 	const share = 8 << 10
-	s := newSubject(t, 1, vfs.NewMem())
+	s := newSubject(t, 1, memfs.New())
 	s.store.cache.room = share
 	for range 10 {
 		s.churn(1000, 4000)
@@ -282,10 +284,10 @@ func TestAnIndexLargerThanMemoryStaysWithinItsShare(t *testing.T) {
 
 func TestAnyOneFileOfTheIndexMayBeMissing(t *testing.T) {
 	for _, missing := range []string{"27493-1.seg", "27493-1.seg.mirror", "MANIFEST-27493", "MANIFEST-27493.mirror"} {
-		disk := vfs.NewMem()
+		disk := memfs.New()
 		s := newSubject(t, 1, disk)
 		s.churn(10, 100)
-		s.must(disk.Remove(disk.PathJoin(s.store.dir, missing)))
+		s.must(disk.Remove(filepath.Join(s.store.dir, missing)))
 		s = s.reopened(disk)
 		s.compact()
 		s.audit() // which also finds the index in two files again
@@ -294,7 +296,7 @@ func TestAnyOneFileOfTheIndexMayBeMissing(t *testing.T) {
 
 // A snapshot is read from one view for minutes, and meeting damage is what has a segment swept and deleted.
 func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	s.churn(10, 100)
 	s.must(enginetest.Spoil(disk, s.space.segmentPath(1), func(data []byte) { clear(data) }))
@@ -308,17 +310,17 @@ func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
 }
 
 func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing.T) {
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	s.churn(100, 100)
 	key := []byte("\x00\x07a")
 	s.must(s.store.space(7).Save(enginetest.Edit{Pairs: map[string][]byte{string(key): {1}}}.Changes()))
-	failing := s.reopened(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	failing := s.reopened(disk.Faulty(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, "MANIFEST-7") {
 			return syscall.EIO
 		}
 		return nil
-	})))
+	}))
 	failing.holds(failing.space, s.model)
 	if _, err := failing.store.space(7).Get(key, nil); !errors.Is(err, engine.ErrDamaged) {
 		t.Fatalf("a space of which nothing is known was read with the error %v", err)
@@ -331,7 +333,7 @@ func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing
 // The disk has lost the write of one manifest, which is therefore whole but old.
 func TestAnOldManifestGivesWayToItsCurrentTwin(t *testing.T) {
 	for i := range 2 {
-		disk := vfs.NewMem()
+		disk := memfs.New()
 		s := newSubject(t, 1, disk)
 		s.churn(100, 100)
 		path := s.space.manifestPaths()[i]
@@ -347,7 +349,7 @@ func TestAnOldManifestGivesWayToItsCurrentTwin(t *testing.T) {
 // A bug would be the same on every replica, and to have each mended from the others could only do harm.
 func TestAWrongCountOfLiveBytesIsNoDamage(t *testing.T) {
 	for _, wrongBy := range []int64{-50, 50} {
-		s := newSubject(t, 1, vfs.NewMem())
+		s := newSubject(t, 1, memfs.New())
 		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
 		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
 		segments := s.space.current.Load().segments
@@ -365,17 +367,17 @@ func TestAWrongCountOfLiveBytesIsNoDamage(t *testing.T) {
 	}
 }
 
-func (s *subject) diskHolds(disk *vfs.MemFS, text string) bool {
+func (s *subject) diskHolds(disk *memfs.FS, text string) bool {
 	names, err := disk.List(s.store.dir)
 	s.must(err)
 	return slices.ContainsFunc(names, func(name string) bool {
-		data, _ := disk.UnsafeGetFileDataBuffer(disk.PathJoin(s.store.dir, name))
+		data, _ := disk.UnsafeGetFileDataBuffer(filepath.Join(s.store.dir, name))
 		return bytes.Contains(data, []byte(text))
 	})
 }
 
 func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
-	disk, now := vfs.NewMem(), time.Unix(1_800_000_000, 0)
+	disk, now := memfs.New(), time.Unix(1_800_000_000, 0)
 	s := newSubject(t, 1, disk)
 	s.store.wall = func() time.Time { return now }
 	s.churn(1000, 1000)
@@ -394,7 +396,7 @@ func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
 
 func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
 	for offset, live := range map[int]bool{50: true, 150: false} {
-		disk := vfs.NewMem()
+		disk := memfs.New()
 		s := newSubject(t, 1, disk)
 		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100), "kesrc": s.value(9000)}})
 		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
@@ -425,7 +427,7 @@ func everyNth(first, end, step int, value []byte) engine.Changes {
 
 func TestPagesWhoseKeysAreAllDeletedLeaveTheIndex(t *testing.T) {
 	for _, value := range [][]byte{[]byte("an inline value"), make([]byte, 200)} {
-		s := newSubject(t, 1, vfs.NewMem())
+		s := newSubject(t, 1, memfs.New())
 		const keys = 20_000
 		s.must(s.space.Save(everyNth(0, keys, 1, value)))
 		pages := len(s.space.current.Load().pages)

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
@@ -153,7 +151,7 @@ func (s *space) closeDeleted() {
 }
 
 func (s *space) openSegment(number uint64) (file, error) {
-	return s.store.fs.Open(s.segmentPath(number), vfs.RandomReadsOption)
+	return s.store.fs.OpenForRandomReads(s.segmentPath(number))
 }
 
 func (s *space) removeSegment(number uint64, mirrored bool) error {

@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Store implements engine.Engine.
@@ -123,7 +123,7 @@ func (st *Store) removeUnnamed(names []string) error {
 	}
 	slices.Sort(named)
 	for _, name := range names {
-		path := st.fs.PathJoin(st.dir, name)
+		path := filepath.Join(st.dir, name)
 		if _, found := slices.BinarySearch(named, path); !found {
 			if err := st.fs.RemoveAll(path); err != nil {
 				return err

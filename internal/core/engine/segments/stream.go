@@ -1,14 +1,12 @@
 package segments
 
 import (
-	"bytes"
 	"errors"
 	"hash/crc32"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 const (
@@ -39,7 +37,7 @@ func (s *stream) begin() error {
 	s.segment, s.size, s.sum = s.space.lastSegment.Add(1), 0, 0
 	s.buffer = strides.Get().(*[strideBytes]byte)[:0]
 	for _, path := range s.space.segmentPaths(s.segment, s.mirrored) {
-		file, err := s.space.store.fs.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := s.space.store.fs.Create(path)
 		if err != nil {
 			return errors.Join(err, s.close())
 		}
@@ -71,15 +69,11 @@ func (s *stream) write(data []byte) error {
 func (s *stream) flush() error {
 	stride := s.buffer
 	s.buffer, s.sum = stride[:0], crc32.Update(s.sum, castagnoli, stride)
-	for i, file := range s.files {
+	for _, file := range s.files {
 		s.space.store.written.Add(uint64(len(stride)))
-		data := stride
-		if i < len(s.files)-1 {
-			data = bytes.Clone(stride) // A vfs.File may overwrite what it is given, and the mirror needs it too.
-		}
-		_, err := file.Write(data)
+		_, err := file.Write(stride)
 		if err == nil && s.size%writeBackBytes == 0 {
-			_, err = file.SyncTo(int64(s.size))
+			err = file.WriteBack(int64(s.size))
 		}
 		if err != nil {
 			return err

@@ -2,16 +2,16 @@
 package durable
 
 import (
-	"bytes"
 	"errors"
 	"io"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // MakeFolder creates a folder and its parents so that they survive a power loss.
 func MakeFolder(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
+	parent := filepath.Dir(dir)
 	if _, err := fs.Stat(dir); err == nil || parent == dir {
 		return nil
 	}
@@ -55,11 +55,11 @@ const stagedSuffix = ".new"
 
 // Stage is the first half of WriteFile. It leaves the file as it was, whether it fails or not.
 func Stage(fs vfs.FS, path string, data []byte) error {
-	file, err := fs.Create(path+stagedSuffix, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path + stagedSuffix)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Clone(data)) // A vfs.File may overwrite what it is given.
+	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
@@ -73,5 +73,5 @@ func Switch(fs vfs.FS, paths ...string) error {
 			return err
 		}
 	}
-	return SyncFolder(fs, fs.PathDir(paths[0]))
+	return SyncFolder(fs, filepath.Dir(paths[0]))
 }

@@ -1,0 +1,35 @@
+package osfs
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// SyncData implements vfs.File, as do the methods below.
+func (f File) SyncData() error { return unix.Fdatasync(int(f.Fd())) }
+
+// WriteBack trusts sync_file_range only on ext4. Some other file systems accept the call and do nothing.
+func (f File) WriteBack(length int64) error {
+	var disk unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC {
+		err := unix.SyncFileRange(int(f.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+		if !errors.Is(err, unix.ENOSYS) {
+			return err
+		}
+	}
+	return f.SyncData()
+}
+
+func (f File) Preallocate(offset, length int64) error {
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func (f File) Prefetch(offset, length int64) error {
+	return unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_WILLNEED)
+}
+
+func adviseRandomReads(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+func blockBytes(disk *unix.Statfs_t) uint64 { return uint64(disk.Frsize) }
