@@ -46,7 +46,7 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: ignore a short write to a segment",
-		[]edit{{"engine/segments/stream.go", "_, err := file.Write(data)", "_, _ = file.Write(data)\n\tvar err error"}},
+		[]edit{{"engine/segments/stream.go", "_, err := file.Write(stride)", "_, _ = file.Write(stride)\n\tvar err error"}},
 		storeFaults,
 	},
 	{
