@@ -111,7 +111,7 @@ With one region alone, segments missed nothing in six runs, with a write p99 of 
 
 ## Attacking the winner
 
-Someone who had not written it wrote [the attacks](../internal/core/engine/enginetest/faults.go): a failure at each operation on the disk in turn, with torn writes, followed by a restart
+Someone who had not written it wrote [the attacks](../internal/core/engine/segments/trial_faults_test.go): a failure at each operation on the disk in turn, with torn writes, followed by a restart
 and by a power loss; seven kinds of damage, with saves and compactions over it; views that race with both; and a count of bytes and open files. They found no wrong answer in twenty
 times their usual seeds (`-run Faults -effort 20`). They found one bug: a compaction that met a full disk kept its new segments, and tried again every second.
 Reading the code found one claim too strong: a deleted value leaves the disk within a day, but its key may take two.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -43,7 +42,7 @@ func (c *cluster) spoilIn(n *node, folder, key string, accept func(before []byte
 	names, _ := n.disk.List(folder)
 	text := []byte(scrambled(key))[:60]
 	for _, name := range names {
-		err := enginetest.Spoil(n.disk, folder+name, func(data []byte) {
+		err := n.disk.Spoil(folder+name, func(data []byte) {
 			for i := range data {
 				if bytes.HasPrefix(data[i:], text) && accept(data[:i]) {
 					data[i+20] ^= 1
@@ -354,7 +353,7 @@ func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testin
 		"a value that an acknowledged write needs": func(c *cluster) { c.spoilEverywhere("a", east, west) },
 		"both copies of the index": func(c *cluster) {
 			c.eachFileOfShardZero(east, func(n *node, path string) error {
-				return enginetest.Spoil(n.disk, path, func(data []byte) { clear(data) })
+				return n.disk.Spoil(path, func(data []byte) { clear(data) })
 			})
 		},
 	} {

@@ -16,7 +16,7 @@ import (
 
 // A package may import the rows below its own, and those of its subfolders that are in no row. Tests are exempt.
 var rows = [][]string{
-	{"cmd", "core/engine/enginetest"},
+	{"cmd"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
 	{"history", "operate/snapshot"},
 	{"local", "node", "gateway"},
@@ -41,9 +41,6 @@ var rows = [][]string{
 // inCore reports whether a part runs on a machine.Machine and knows no other world, so that a
 // simulated run can be replayed.
 func inCore(part string) bool {
-	if part == "core/engine/enginetest" {
-		return false // only tests import it
-	}
 	return part == "core" || strings.HasPrefix(part, "core/") || part == "machine" || part == "codec" || part == "vfs"
 }
 

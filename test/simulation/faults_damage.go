@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/history/market"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -90,7 +89,7 @@ func (p *process) contents(path string) []byte {
 }
 
 func (f *fault) spoil(p *process, path string, damage func(data []byte)) {
-	if err := enginetest.Spoil(p.disk.files, path, damage); err != nil {
+	if err := p.disk.files.Spoil(path, damage); err != nil {
 		f.failf("damaging %s on %s: %w", path, p.name, err)
 	}
 }

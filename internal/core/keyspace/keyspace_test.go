@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -14,8 +15,8 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/engine/segments"
+	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
@@ -34,7 +35,8 @@ func must(t testing.TB, err error) {
 }
 
 func openSpace(t testing.TB, fs vfs.FS) *Space {
-	e, err := enginetest.Open(t, segments.Open, fs, "data")
+	must(t, durable.MakeFolder(fs, "/data"))
+	e, err := segments.Open(engine.Config{FS: fs, Dir: "/data", MemoryBytes: 1 << 20, UnsavedBytes: 64 << 10, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	t.Cleanup(func() { must(t, e.Close()) })
 	return NewStore(e, 1).Space(id)
@@ -104,7 +106,7 @@ func (r *trial) write() {
 }
 
 func (r *trial) replace() {
-	var with engine.Builder
+	var with *segments.Builder
 	if r.written = (model{}); r.IntN(2) == 0 {
 		key, value := r.key(), r.value()
 		with, r.written[string(key)] = r.space.NewBuilder(), value

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // moment is a space's layers as they once were, newest first. They only grow, so it copies nothing.
@@ -54,8 +55,8 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	open := func() (engine.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
-	m, saved, err := pin(s, at, open, func(unread engine.Iterator) { _ = unread.Close() })
+	open := func() (*segments.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
+	m, saved, err := pin(s, at, open, func(unread *segments.Iterator) { _ = unread.Close() })
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 }
 
 // merge visits the layers' keys and the saved ones, in order.
-func (m moment) merge(saved engine.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
+func (m moment) merge(saved *segments.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
 	cursors := make([]*cursor, len(m.layers))
 	for i := range m.layers {
 		cursors[i] = m.layers[i].order.within(start, end)
@@ -107,7 +108,7 @@ func takeLeast(cursors []*cursor) (least []byte) {
 }
 
 // skipDropped moves on from a saved key that a layer has dropped, and reports whether there is another.
-func (m moment) skipDropped(saved engine.Iterator) bool {
+func (m moment) skipDropped(saved *segments.Iterator) bool {
 	for i := 0; i < len(m.layers); i++ {
 		if r := m.layers[i].mark.dropped.around(saved.Key()); r != nil {
 			if !saved.SeekGE(r.End) {
@@ -122,12 +123,12 @@ func (m moment) skipDropped(saved engine.Iterator) bool {
 // Snapshot is a space at one moment, for as long as it is open.
 type Snapshot struct {
 	moment moment
-	saved  engine.View
+	saved  segments.View
 }
 
 // Snapshot takes one, which must be closed.
 func (s *Space) Snapshot() *Snapshot {
-	m, saved, _ := pin(s, committed, func() (engine.View, error) { return s.saved.View(), nil }, engine.View.Close)
+	m, saved, _ := pin(s, committed, func() (segments.View, error) { return s.saved.View(), nil }, segments.View.Close)
 	return &Snapshot{m, saved}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // Unsealed returns about how many bytes of memory the changes since the last Seal take.
@@ -101,11 +102,11 @@ func (l *layer) changes(keys []ref) engine.Changes {
 }
 
 // NewBuilder begins contents for Replace.
-func (s *Space) NewBuilder() engine.Builder { return s.saved.NewBuilder() }
+func (s *Space) NewBuilder() *segments.Builder { return s.saved.NewBuilder() }
 
 // Replace swaps the space's keys for those of a finished builder, or for none, atomically and durably.
 // It blocks. Nothing may write meanwhile, and what is read meanwhile may be a mixture.
-func (s *Space) Replace(with engine.Builder) error {
+func (s *Space) Replace(with *segments.Builder) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	if err := s.saved.Replace(with); err != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // Reader is a Space, a Batch or a Snapshot.
@@ -20,7 +20,7 @@ type Reader interface {
 // Space is one copy's part of a store. It has one writer, and is read from any goroutine.
 type Space struct {
 	store *Store
-	saved engine.Space
+	saved *segments.Space
 
 	// mu is held only for work in memory, never while the engine is called.
 	mu     sync.Mutex

@@ -4,11 +4,12 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // Store is what a node's spaces share. Its methods are safe from any goroutine.
 type Store struct {
-	engine engine.Engine
+	engine *segments.Store
 	seed   uint64
 
 	unsaved atomic.Int64
@@ -16,7 +17,7 @@ type Store struct {
 
 // NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
 // choose keys whose hashes collide.
-func NewStore(e engine.Engine, seed uint64) *Store {
+func NewStore(e *segments.Store, seed uint64) *Store {
 	return &Store{engine: e, seed: seed}
 }
 
@@ -30,7 +31,7 @@ func (s *Store) newLayer(keys int) *layer {
 }
 
 // Engine returns what lies beneath the layers.
-func (s *Store) Engine() engine.Engine { return s.engine }
+func (s *Store) Engine() *segments.Store { return s.engine }
 
 // Unsaved returns about how many bytes of memory all the spaces' layers take.
 func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }

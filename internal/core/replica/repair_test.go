@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
@@ -41,7 +40,7 @@ func (n *node) mount() vfs.FS {
 func (n *node) spoil(folder, text string) (found bool) {
 	names, _ := n.disk.List("/data/" + folder)
 	for _, name := range names {
-		_ = enginetest.Spoil(n.disk, "/data/"+folder+"/"+name, func(data []byte) { // a failure finds nothing
+		_ = n.disk.Spoil("/data/"+folder+"/"+name, func(data []byte) { // a failure finds nothing
 			for i := range data {
 				// A value begins with its number, and 12 must not be found in 112.
 				if bytes.HasPrefix(data[i:], []byte(text)) && (i == 0 || data[i-1] < '0' || data[i-1] > '9') {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -18,7 +19,7 @@ type incoming struct {
 	id       uint64
 	from     *peer
 	offer    *replicapb.Offer
-	builder  engine.Builder // nil in a rehearsal (snapshot_room.go)
+	builder  *segments.Builder // nil in a rehearsal (snapshot_room.go)
 	chunks   uint64
 	bytes    int64 // of the chunks so far
 	deadline ticks
@@ -212,7 +213,7 @@ func (g *Group) abortIncoming() {
 	}
 }
 
-func (h *Host) discard(b engine.Builder) {
+func (h *Host) discard(b *segments.Builder) {
 	h.offLoop(b.Discard, func(err error) {
 		if err != nil {
 			h.m.Log().Warn("could not remove an unfinished snapshot; the next start will", "error", err)

@@ -24,7 +24,7 @@ func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID) (
 }
 
 // appliedStates finds every group that has state in the store. If one's cannot be read, it is nil, and damage says why.
-func appliedStates(e engine.Engine) (states map[GroupID]*replicapb.Applied, damage map[GroupID]error, _ error) {
+func appliedStates(e *segments.Store) (states map[GroupID]*replicapb.Applied, damage map[GroupID]error, _ error) {
 	spaces, err := e.Spaces()
 	if err != nil {
 		return nil, nil, err
@@ -39,7 +39,7 @@ func appliedStates(e engine.Engine) (states map[GroupID]*replicapb.Applied, dama
 	return states, damage, nil
 }
 
-func readApplied(id GroupID, from engine.Reader) (*replicapb.Applied, error) {
+func readApplied(id GroupID, from segments.Reader) (*replicapb.Applied, error) {
 	value, err := from.Get(id.appliedKey(), nil)
 	if err != nil {
 		return nil, err

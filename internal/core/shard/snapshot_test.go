@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 )
 
 // If each damaged value ended the transfer, a large shard with damage here and there would never be sent whole.
@@ -19,7 +17,7 @@ func TestASnapshotWaitsForADamagedValueToBeRepaired(t *testing.T) {
 	east.world.Run(65 * time.Second)
 	names, _ := east.disk.List(folder)
 	for _, name := range names {
-		err := enginetest.Spoil(east.disk, folder+name, func(data []byte) { copy(data, bytes.ReplaceAll(data, []byte(`"sound`), []byte(`"round`))) })
+		err := east.disk.Spoil(folder+name, func(data []byte) { copy(data, bytes.ReplaceAll(data, []byte(`"sound`), []byte(`"round`))) })
 		if err != nil {
 			t.Fatal(err)
 		}

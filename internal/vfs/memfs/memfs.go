@@ -4,6 +4,7 @@ package memfs
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 
 	pebble "github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,20 @@ func (f *FS) SetDiskUsage(usage vfs.DiskUsage) { f.memory.TestingSetDiskUsage(pe
 // UnsafeGetFileDataBuffer returns a file's own memory, so that a test can damage it in place.
 func (f *FS) UnsafeGetFileDataBuffer(name string) ([]byte, error) {
 	return f.memory.UnsafeGetFileDataBuffer(name)
+}
+
+// Spoil lets damage change a file's bytes in place, and makes that outlast a power loss.
+func (f *FS) Spoil(path string, damage func(data []byte)) error {
+	data, err := f.UnsafeGetFileDataBuffer(path)
+	if err != nil {
+		return err
+	}
+	damage(data)
+	spoiled, err := f.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(spoiled.Sync(), spoiled.Close())
 }
 
 // CopyTo copies a file or a whole folder to the same path of another file system, and syncs none of it.

@@ -17,7 +17,7 @@ func BenchmarkColdCheckpoint(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer e.Close()
-	s := e.(*Store).space(spaceID)
+	s := e.Space(spaceID)
 	save := func(first, step int) {
 		if err := s.Save(everyNth(first, 1_000_000, step, make([]byte, 100))); err != nil {
 			b.Fatal(err)

@@ -24,10 +24,13 @@ type sweep struct {
 	metDamage bool
 }
 
-// Compact implements engine.Engine. It sweeps one space at a time, so that only one has moved values twice on the disk.
+// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether there may be more.
+// Calls never overlap. After a failure the spaces hold what they did before.
+//
+// It sweeps one space at a time, so that only one has moved values twice on the disk.
 func (st *Store) Compact() (more bool, err error) {
 	c := st.conditions()
-	var neediest *space
+	var neediest *Space
 	var greatest float64
 	for _, s := range st.allSpaces() {
 		if s.tidy() || len(s.damage.suspects(s.current.Load(), false)) > 0 {
@@ -44,7 +47,7 @@ func (st *Store) Compact() (more bool, err error) {
 }
 
 // tidy closes the deleted files whose readers have left, and reports whether a sweep is under way.
-func (s *space) tidy() (sweeping bool) {
+func (s *Space) tidy() (sweeping bool) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	s.closeDeleted()
@@ -52,7 +55,7 @@ func (s *space) tidy() (sweeping bool) {
 }
 
 // compact takes one step of the space's sweep, which it may begin.
-func (s *space) compact(c conditions) error {
+func (s *Space) compact(c conditions) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	from, sw := s.current.Load(), s.sweep

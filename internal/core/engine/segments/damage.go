@@ -86,8 +86,8 @@ func (v *version) damaged(key []byte, at location, remains []byte, cause error) 
 	return &met
 }
 
-// Damage implements engine.Space, as does Repair.
-func (s *space) Damage() (known []*engine.Damage) {
+// Damage lists what reads have failed on, in order of key, until Repair or Replace. It does not block.
+func (s *Space) Damage() (known []*engine.Damage) {
 	s.damage.mu.Lock()
 	if known = slices.Collect(maps.Values(s.damage.values)); s.damage.index != nil {
 		known = append(known, s.damage.index)
@@ -97,7 +97,10 @@ func (s *space) Damage() (known []*engine.Damage) {
 	return known
 }
 
-func (s *space) Repair(damage []*engine.Damage, values [][]byte) error {
+// Repair is given a value or nil for each of some damage. It saves those that have the checksum of what the
+// key holds now, and forgets damage that is no longer there. So it never changes what the space holds,
+// whatever it is given, and it may overlap any other call.
+func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	v, mended := s.current.Load(), map[string][]byte{}
@@ -133,7 +136,7 @@ func (s *space) Repair(damage []*engine.Damage, values [][]byte) error {
 }
 
 // recheckIndex forgets damage to the index if every block can be read after all, and has its segments swept again.
-func (s *space) recheckIndex(v *version) {
+func (s *Space) recheckIndex(v *version) {
 	if v.unreadable != nil {
 		return
 	}

@@ -1,5 +1,9 @@
 // Package segments stores replicas' keys as an ordered index over files that are written once.
 //
+// It lies beneath the layers of package keyspace, so it needs no log and no memtable of its own: it is given changes
+// sorted and in bulk, seconds apart, and Raft's log has whatever it was not given yet. It starts no work of its own.
+// Its methods block, and are safe from any goroutine, unless they say otherwise.
+//
 // A value is written when it is saved and stays where it is, so a read is one lookup in memory and one
 // read of a file. The files are segments (segment.go). The index is a sorted list of pages (version.go),
 // each with about a thousand keys and the locations of their values. A small value is in the page itself.

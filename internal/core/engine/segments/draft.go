@@ -13,7 +13,7 @@ import (
 // draft is the next version of a space while it is being written. It is given the pages in order, each either
 // kept or as keys to be made into new bases. It keeps the first error, and does nothing after one.
 type draft struct {
-	space *space
+	space *Space
 	next  *version
 	err   error
 	// rest lets the job yield to clients.
@@ -209,30 +209,33 @@ func (d *draft) discard() (err error) {
 	return err
 }
 
-// builder implements engine.Builder.
-type builder struct {
+// Builder writes a space's next contents, on one goroutine at a time. It keeps the first error.
+type Builder struct {
 	*draft
 	// damaged are the segments with a value that was given as damaged.
 	damaged map[uint64]bool
 }
 
-func (b builder) Set(key, value []byte) {
+// Set copies a key, which must be greater than the last, and its value.
+func (b *Builder) Set(key, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
 	b.add(key, b.store(key, value))
 }
 
-// SetDamaged writes zeros in the value's place, so that it is damaged here just as it is where it came from.
-func (b builder) SetDamaged(key []byte, sum engine.Checksum) {
+// SetDamaged is Set for a value of which only the checksum is left. Reads of it fail until it is repaired.
+// It writes zeros in the value's place, so that it is damaged here just as it is where it came from.
+func (b *Builder) SetDamaged(key []byte, sum engine.Checksum) {
 	at := b.write(b.values, make([]byte, sum.Size))
 	at.crc = sum.CRC
 	b.damaged[at.segment] = true
 	b.add(key, at.appendTo(nil))
 }
 
-// Finish spoils the checksums of the files with such values, so that the scrub of every later start finds them.
-func (b builder) Finish() error {
+// Finish comes before Replace. It spoils the checksums of the files with damaged values, so
+// that the scrub of every later start finds them.
+func (b *Builder) Finish() error {
 	if err := b.finish(); err != nil {
 		return err
 	}
@@ -244,5 +247,8 @@ func (b builder) Finish() error {
 	return nil
 }
 
-func (b builder) Pause() error   { return b.err }
-func (b builder) Discard() error { return b.discard() }
+// Pause ends a run of calls to Set, and returns the first error so far.
+func (b *Builder) Pause() error { return b.err }
+
+// Discard removes what was written, in place of Replace or after one that failed.
+func (b *Builder) Discard() error { return b.discard() }

@@ -4,12 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
-
-func TestFaults(t *testing.T) { enginetest.RunFaults(t, Open) }
 
 // A delta names the keys that it deletes, and is copied until its base is rewritten. That may take a day, and the last copy lasts another.
 func TestADeletedKeyLeavesTheDiskWithinTwoDays(t *testing.T) {
@@ -17,11 +14,11 @@ func TestADeletedKeyLeavesTheDiskWithinTwoDays(t *testing.T) {
 	s := newSubject(t, 1, disk)
 	s.store.wall = func() time.Time { return now }
 	s.churn(1000, 1000)
-	s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "secret": []byte("1")}})
-	s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "secret": nil}})
+	s.save(Edit{Pairs: map[string][]byte{record(500) + "secret": []byte("1")}})
+	s.save(Edit{Pairs: map[string][]byte{record(500) + "secret": nil}})
 	for hour := range 48 {
 		if now = now.Add(time.Hour); hour == 16 {
-			s.save(enginetest.Edit{Pairs: map[string][]byte{record(500) + "t": s.value(3000)}})
+			s.save(Edit{Pairs: map[string][]byte{record(500) + "t": s.value(3000)}})
 		}
 		s.compact()
 		if held := s.diskHolds(disk, "secret"); hour == 24 && !held || hour == 47 && held {
@@ -38,7 +35,7 @@ func TestAFewDeletesFreeRoomOnAFullDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fs := memfs.New()
 			s := newSubject(t, 1, fs)
-			puts, deletes := enginetest.Edit{Pairs: map[string][]byte{}}, enginetest.Edit{Pairs: map[string][]byte{}}
+			puts, deletes := Edit{Pairs: map[string][]byte{}}, Edit{Pairs: map[string][]byte{}}
 			for i := range 1000 {
 				if puts.Pairs[record(i)] = s.value(1000); i%25 == 0 {
 					deletes.Pairs[record(i)] = nil

@@ -12,8 +12,9 @@ import (
 // scan of a whole table would displace what is read often.
 const cachedPages = 2
 
-// iterator implements engine.Iterator.
-type iterator struct {
+// Iterator goes through a range in either direction, on one goroutine. It starts at no key. Each move
+// reports whether it has reached a key, and Next and Prev may be called only from a key.
+type Iterator struct {
 	version *version
 	within  engine.Range
 	err     error
@@ -27,20 +28,20 @@ type iterator struct {
 	values                  windows
 }
 
-var iterators = sync.Pool{New: func() any { return new(iterator) }}
+var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 
-// Iterate implements engine.Reader.
-func (v *version) Iterate(within engine.Range) (engine.Iterator, error) {
+// Iterate implements Reader.
+func (v *version) Iterate(within engine.Range) (*Iterator, error) {
 	if v.unreadable != nil {
 		return nil, v.unreadable
 	}
 	v.readers.Add(1)
-	it := iterators.Get().(*iterator)
+	it := iterators.Get().(*Iterator)
 	it.version, it.within, it.err, it.opened, it.page = v, within, nil, 0, -1
 	return it, nil
 }
 
-func (it *iterator) open(page int) bool {
+func (it *Iterator) open(page int) bool {
 	if page != it.page && it.err == nil {
 		it.page = page
 		it.opened++
@@ -50,7 +51,7 @@ func (it *iterator) open(page int) bool {
 	return it.err == nil
 }
 
-func (it *iterator) load(h *handle, buffer *[]byte) (b block) {
+func (it *Iterator) load(h *handle, buffer *[]byte) (b block) {
 	if it.err == nil && it.opened <= cachedPages {
 		b, it.err = it.version.fetch(h)
 	} else if it.err == nil {
@@ -59,10 +60,14 @@ func (it *iterator) load(h *handle, buffer *[]byte) (b block) {
 	return b
 }
 
-func (it *iterator) First() bool { return it.SeekGE(it.within.Start) }
-func (it *iterator) Last() bool  { return it.SeekLT(it.within.End) }
+// First moves to the first key of the range.
+func (it *Iterator) First() bool { return it.SeekGE(it.within.Start) }
 
-func (it *iterator) SeekGE(key []byte) bool {
+// Last moves to its last key.
+func (it *Iterator) Last() bool { return it.SeekLT(it.within.End) }
+
+// SeekGE moves to the first key that is not less than this one.
+func (it *Iterator) SeekGE(key []byte) bool {
 	key = bytes.Clone(slices.MaxFunc([][]byte{key, it.within.Start}, bytes.Compare)) // it may be the iterator's own
 	if !it.open(it.version.pageOf(key)) {
 		return false
@@ -71,13 +76,13 @@ func (it *iterator) SeekGE(key []byte) bool {
 	return it.settle()
 }
 
-func (it *iterator) Next() bool {
+func (it *Iterator) Next() bool {
 	it.keys.next()
 	return it.settle()
 }
 
 // settle moves on to the first key that has a value.
-func (it *iterator) settle() bool {
+func (it *Iterator) settle() bool {
 	for pages := it.version.pages; !it.keys.skipDeleted(); it.keys.seek(it.base, it.delta, nil) {
 		if next := it.page + 1; next == len(pages) || bytes.Compare(pages[next].low, it.within.End) >= 0 || !it.open(next) {
 			return false
@@ -87,9 +92,10 @@ func (it *iterator) settle() bool {
 }
 
 // Prev costs a search within the page, since a block can only be decoded forward.
-func (it *iterator) Prev() bool { return it.SeekLT(it.Key()) }
+func (it *Iterator) Prev() bool { return it.SeekLT(it.Key()) }
 
-func (it *iterator) SeekLT(bound []byte) bool {
+// SeekLT moves to the last key that is less than this one.
+func (it *Iterator) SeekLT(bound []byte) bool {
 	bound = slices.MinFunc([][]byte{bound, it.within.End}, bytes.Compare)
 	for page := it.version.pageOf(bound); it.open(page); {
 		key := slices.MaxFunc([][]byte{it.base.keyBefore(bound), it.delta.keyBefore(bound)}, bytes.Compare)
@@ -108,18 +114,20 @@ func (it *iterator) SeekLT(bound []byte) bool {
 	return false
 }
 
-func (it *iterator) Key() []byte { return it.keys.at.key }
+// Key lends its bytes until the next move, as does Value.
+func (it *Iterator) Key() []byte { return it.keys.at.key }
 
-func (it *iterator) Value() ([]byte, error) {
+func (it *Iterator) Value() ([]byte, error) {
 	if p := it.keys.at.payload; p.inline() {
 		return p[1:], nil
 	}
 	return it.values.read(it.version, it.Key(), it.keys.at.payload.location())
 }
 
-func (it *iterator) Error() error { return it.err }
+// Error tells a move that failed from one that reached the end.
+func (it *Iterator) Error() error { return it.err }
 
-func (it *iterator) Close() error {
+func (it *Iterator) Close() error {
 	it.version.Close()
 	it.version, it.base, it.delta = nil, nil, nil
 	it.values.reset()

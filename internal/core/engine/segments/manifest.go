@@ -30,27 +30,27 @@ const (
 	checksumBytes = 4
 )
 
-func (s *space) manifestPath() string {
+func (s *Space) manifestPath() string {
 	return filepath.Join(s.store.dir, fmt.Sprintf(manifestName, s.id))
 }
 
-func (s *space) manifestPaths() []string {
+func (s *Space) manifestPaths() []string {
 	return []string{s.manifestPath(), s.manifestPath() + mirrorSuffix}
 }
 
-func (s *space) segmentPaths(number uint64, mirrored bool) []string {
+func (s *Space) segmentPaths(number uint64, mirrored bool) []string {
 	if path := s.segmentPath(number); mirrored {
 		return []string{path, path + mirrorSuffix}
 	}
 	return []string{s.segmentPath(number)}
 }
 
-func (s *space) segmentPath(number uint64) string {
+func (s *Space) segmentPath(number uint64) string {
 	return filepath.Join(s.store.dir, fmt.Sprintf(segmentName, s.id, number))
 }
 
 // stageManifest does all that takes room, and changes nothing that the next start would find.
-func (s *space) stageManifest(v *version) error {
+func (s *Space) stageManifest(v *version) error {
 	if v.empty() {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (s *space) stageManifest(v *version) error {
 }
 
 // switchManifest makes a version that has been staged the one that the next start will find.
-func (s *space) switchManifest(v *version) error {
+func (s *Space) switchManifest(v *version) error {
 	files := s.store.fs
 	if !v.empty() {
 		return durable.Switch(files, s.manifestPaths()...)
@@ -97,7 +97,7 @@ func (v *version) encode() []byte {
 }
 
 // manifestChecksum also fails for another space's manifest.
-func (s *space) manifestChecksum(b []byte) uint32 { return crc32.Update(uint32(s.id), castagnoli, b) }
+func (s *Space) manifestChecksum(b []byte) uint32 { return crc32.Update(uint32(s.id), castagnoli, b) }
 
 func (p page) appendTo(b []byte) []byte {
 	if b = appendNumbers(p.base.at.appendTo(b), numberOf(p.locates)); p.delta != nil {
@@ -115,7 +115,7 @@ func decodePage(low []byte, n numbers) page {
 }
 
 // readManifest returns the version that is in one of the two files, with its segments not yet opened.
-func (s *space) readManifest(path string) (*version, error) {
+func (s *Space) readManifest(path string) (*version, error) {
 	b, err := durable.ReadFile(s.store.fs, path)
 	end := len(b) - checksumBytes
 	if err == nil && (end <= 0 || s.manifestChecksum(b[:end]) != binary.LittleEndian.Uint32(b[end:])) {
@@ -138,7 +138,7 @@ func (s *space) readManifest(path string) (*version, error) {
 }
 
 // load makes the version that is on disk the current one. It returns the manifest that does not hold it, if one does not.
-func (s *space) load() (wrong string) {
+func (s *Space) load() (wrong string) {
 	paths := s.manifestPaths()
 	first, firstErr := s.readManifest(paths[0])
 	second, secondErr := s.readManifest(paths[1])
@@ -193,7 +193,7 @@ func (v *version) lastOnDisk() uint64 {
 
 // rewrite makes a manifest hold the current version. If there is no room for that it removes the file, until the next
 // change, since it may name segments that are about to be removed.
-func (s *space) rewrite(manifest string) error {
+func (s *Space) rewrite(manifest string) error {
 	files := s.store.fs
 	if durable.Stage(files, manifest, s.current.Load().encode()) == nil {
 		return durable.Switch(files, manifest)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -14,7 +13,7 @@ import (
 func TestDamageToAnyByteOfAManifestIsNoticed(t *testing.T) {
 	fs := memfs.New()
 	s := newSubject(t, 1, fs)
-	edit := enginetest.Edit{Pairs: map[string][]byte{}}
+	edit := Edit{Pairs: map[string][]byte{}}
 	for n := range 200 {
 		edit.Pairs[record(n)] = s.value(20)
 	}

@@ -93,7 +93,7 @@ func (v *version) victims(c conditions) map[uint64]bool {
 	return victims
 }
 
-// Stats implements engine.Engine. The debt begins at a quarter more garbage than is tolerated, and strains at twice as much.
+// Stats says how the store is coping. The debt begins at a quarter more garbage than is tolerated, and strains at twice as much.
 func (st *Store) Stats() engine.Stats {
 	stats, c := engine.Stats{WrittenBytes: st.written.Load(), LiveBytes: map[engine.SpaceID]uint64{}}, st.conditions()
 	// A small store's garbage comes in lumps that are large beside it, and harms nobody.

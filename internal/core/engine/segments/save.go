@@ -25,14 +25,14 @@ type checkpoint struct {
 	baseBuffer, deltaBuffer   []byte
 }
 
-// Save implements engine.Space.
-func (s *space) Save(changes engine.Changes) error {
+// Save makes changes atomically and durably.
+func (s *Space) Save(changes engine.Changes) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	return s.save(changes)
 }
 
-func (s *space) save(changes engine.Changes) error {
+func (s *Space) save(changes engine.Changes) error {
 	from, large := s.current.Load(), s.store.tuning.largeBytes
 	if from.unreadable != nil {
 		return from.unreadable

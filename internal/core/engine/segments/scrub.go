@@ -19,7 +19,7 @@ func (st *Store) scrub() (failed bool) {
 }
 
 // scrub checks the space's next segments until the budget is spent.
-func (s *space) scrub(budget *int64) (failed bool) {
+func (s *Space) scrub(budget *int64) (failed bool) {
 	v, rest := s.pin(), s.store.newJob()
 	defer v.Close()
 	for *budget > 0 && s.unchecked.Load() > 0 {

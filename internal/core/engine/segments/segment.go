@@ -49,11 +49,11 @@ func (unopened) Close() error { return nil }
 // mirror reads a segment's second file, also once that has been deleted.
 type mirror struct {
 	unopened
-	space   *space
+	space   *Space
 	segment uint64
 }
 
-func (s *space) mirrorOf(segment uint64) mirror {
+func (s *Space) mirrorOf(segment uint64) mirror {
 	return mirror{unopened{s.store.fs, s.segmentPath(segment) + mirrorSuffix}, s, segment}
 }
 

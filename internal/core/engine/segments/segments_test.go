@@ -16,22 +16,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
-
-func TestConformance(t *testing.T) { enginetest.Run(t, Open) }
-
-func BenchmarkShapes(b *testing.B) { enginetest.Benchmark(b, Open) }
 
 // subject is one space and a map of what it should hold.
 type subject struct {
 	*testing.T
 	*rand.Rand
 	store *Store
-	space *space
+	space *Space
 	model map[string][]byte
 }
 
@@ -39,10 +34,10 @@ var spaceID = engine.SpaceOf([]byte("ke"))
 
 func newSubject(t *testing.T, seed uint64, fs vfs.FS) *subject {
 	s := &subject{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), model: map[string][]byte{}}
-	e, err := enginetest.Open(t, Open, fs, "data")
+	e, err := openSmall(t, fs)
 	s.must(err)
-	s.store = e.(*Store)
-	s.space = s.store.space(spaceID)
+	s.store = e
+	s.space = s.store.Space(spaceID)
 	t.Cleanup(func() { s.must(e.Close()) })
 	return s
 }
@@ -64,7 +59,7 @@ func record(n int) string { return fmt.Sprintf("kesr%05d%s", n, strings.Repeat("
 
 func (s *subject) value(size int) []byte { return bytes.Repeat([]byte{byte(s.Uint32())}, size) }
 
-func (s *subject) save(edit enginetest.Edit) {
+func (s *subject) save(edit Edit) {
 	s.Helper()
 	s.must(s.space.Save(edit.Changes()))
 	for _, r := range edit.Dropped {
@@ -79,7 +74,7 @@ func (s *subject) save(edit enginetest.Edit) {
 
 // churn changes so many of the first records, and now and then drops a range of them.
 func (s *subject) churn(changes, records int) {
-	edit := enginetest.Edit{Pairs: map[string][]byte{}}
+	edit := Edit{Pairs: map[string][]byte{}}
 	for range changes {
 		key := record(s.IntN(records))
 		if edit.Pairs[key] = s.value([]int{0, mostInlineBytes, mostInlineBytes + 1, 300, 300}[s.IntN(5)]); s.IntN(6) == 0 {
@@ -104,7 +99,7 @@ func (s *subject) compact() (steps int) {
 }
 
 // holds reads all the keys in both directions and one by one.
-func (s *subject) holds(from engine.Reader, model map[string][]byte) {
+func (s *subject) holds(from Reader, model map[string][]byte) {
 	s.Helper()
 	it, err := from.Iterate(spaceID.Span())
 	s.must(err)
@@ -234,8 +229,8 @@ func TestACompactionThatFailsLosesNothing(t *testing.T) {
 func TestCompactionDoesNotGiveDamageANewChecksum(t *testing.T) {
 	disk := memfs.New()
 	s := newSubject(t, 1, disk)
-	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
-	s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+	s.save(Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
+	s.save(Edit{Pairs: map[string][]byte{"kesrb": nil}})
 	data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
 	s.must(err)
 	data[50] ^= 1
@@ -250,7 +245,7 @@ func TestALogIsNeverCopied(t *testing.T) {
 	const runs, runBytes, kept = 40, 1000, 10
 	entry := func(n int) string { return fmt.Sprintf("kesl%08d", n) }
 	for save := range 100 {
-		edit := enginetest.Edit{Pairs: map[string][]byte{record(save): s.value(300)}}
+		edit := Edit{Pairs: map[string][]byte{record(save): s.value(300)}}
 		for n := range runs {
 			edit.Pairs[entry(save*runs+n)] = s.value(runBytes)
 		}
@@ -299,7 +294,7 @@ func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
 	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	s.churn(10, 100)
-	s.must(enginetest.Spoil(disk, s.space.segmentPath(1), func(data []byte) { clear(data) }))
+	s.must(disk.Spoil(s.space.segmentPath(1), func(data []byte) { clear(data) }))
 	s = s.reopened(disk)
 	view := s.space.View()
 	defer view.Close()
@@ -314,7 +309,7 @@ func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing
 	s := newSubject(t, 1, disk)
 	s.churn(100, 100)
 	key := []byte("\x00\x07a")
-	s.must(s.store.space(7).Save(enginetest.Edit{Pairs: map[string][]byte{string(key): {1}}}.Changes()))
+	s.must(s.store.Space(7).Save(Edit{Pairs: map[string][]byte{string(key): {1}}}.Changes()))
 	failing := s.reopened(disk.Faulty(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, "MANIFEST-7") {
 			return syscall.EIO
@@ -322,10 +317,10 @@ func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing
 		return nil
 	}))
 	failing.holds(failing.space, s.model)
-	if _, err := failing.store.space(7).Get(key, nil); !errors.Is(err, engine.ErrDamaged) {
+	if _, err := failing.store.Space(7).Get(key, nil); !errors.Is(err, engine.ErrDamaged) {
 		t.Fatalf("a space of which nothing is known was read with the error %v", err)
 	}
-	if value, err := s.reopened(disk).store.space(7).Get(key, nil); len(value) != 1 {
+	if value, err := s.reopened(disk).store.Space(7).Get(key, nil); len(value) != 1 {
 		t.Fatalf("once the disk had recovered, it held %v (%v)", value, err)
 	}
 }
@@ -350,8 +345,8 @@ func TestAnOldManifestGivesWayToItsCurrentTwin(t *testing.T) {
 func TestAWrongCountOfLiveBytesIsNoDamage(t *testing.T) {
 	for _, wrongBy := range []int64{-50, 50} {
 		s := newSubject(t, 1, memfs.New())
-		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
-		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+		s.save(Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(20_000)}})
+		s.save(Edit{Pairs: map[string][]byte{"kesrb": nil}})
 		segments := s.space.current.Load().segments
 		first := segments[1]
 		first.live += wrongBy
@@ -382,8 +377,8 @@ func TestWhatWasDeletedLeavesTheDiskWithinADay(t *testing.T) {
 	s.store.wall = func() time.Time { return now }
 	s.churn(1000, 1000)
 	inline, located := record(500)+"secret", record(700)+"!"
-	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: []byte("secret"), located: bytes.Repeat([]byte("secret"), 20), "kez": s.value(9000)}})
-	s.save(enginetest.Edit{Pairs: map[string][]byte{inline: nil, located: nil}})
+	s.save(Edit{Pairs: map[string][]byte{inline: []byte("secret"), located: bytes.Repeat([]byte("secret"), 20), "kez": s.value(9000)}})
+	s.save(Edit{Pairs: map[string][]byte{inline: nil, located: nil}})
 	if s.compact(); !s.diskHolds(disk, "secret") {
 		t.Fatal("so little garbage was compacted at once")
 	}
@@ -398,8 +393,8 @@ func TestAStartFindsDamageThatNobodyReads(t *testing.T) {
 	for offset, live := range map[int]bool{50: true, 150: false} {
 		disk := memfs.New()
 		s := newSubject(t, 1, disk)
-		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100), "kesrc": s.value(9000)}})
-		s.save(enginetest.Edit{Pairs: map[string][]byte{"kesrb": nil}})
+		s.save(Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrb": s.value(100), "kesrc": s.value(9000)}})
+		s.save(Edit{Pairs: map[string][]byte{"kesrb": nil}})
 		data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
 		s.must(err)
 		data[offset] ^= 1

@@ -11,8 +11,19 @@ import (
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
-// space implements engine.Space.
-type space struct {
+// Reader reads a Space, or a View of one.
+type Reader interface {
+	// Get returns a copy of a key's value, in the buffer if that is large enough. It returns nil only
+	// if the key is missing.
+	Get(key, buffer []byte) ([]byte, error)
+	// Iterate returns an iterator over a range that is not empty, as it is at one moment. The range's
+	// bytes must not change until the iterator is closed, which should be soon.
+	Iterate(engine.Range) (*Iterator, error)
+}
+
+// Space is one replica's keys. Calls of Save and Replace never overlap. Readers may run meanwhile, and
+// see a Save whole or not at all.
+type Space struct {
 	store       *Store
 	id          engine.SpaceID
 	current     atomic.Pointer[version]
@@ -37,7 +48,7 @@ type space struct {
 
 // pin returns the current version, which the caller must close. Whoever replaces a version looks at its
 // readers afterwards. So either that sees this reader, or this reader sees the replacement and tries again.
-func (s *space) pin() *version {
+func (s *Space) pin() *version {
 	for {
 		v := s.current.Load()
 		if v.readers.Add(1); s.current.Load() == v {
@@ -47,31 +58,39 @@ func (s *space) pin() *version {
 	}
 }
 
-func (s *space) View() engine.View { return s.pin() }
+// View is a Reader of a space at one moment. It must be closed.
+type View struct{ *version }
 
-func (s *space) Get(key, buffer []byte) ([]byte, error) {
+// View returns the space as it is now, for as long as minutes.
+func (s *Space) View() View { return View{s.pin()} }
+
+// Get implements Reader, as does Iterate.
+func (s *Space) Get(key, buffer []byte) ([]byte, error) {
 	v := s.pin()
 	defer v.Close()
 	return v.Get(key, buffer)
 }
 
-func (s *space) Iterate(within engine.Range) (engine.Iterator, error) {
+func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
 	v := s.pin()
 	defer v.Close()
 	return v.Iterate(within)
 }
 
-// NewBuilder makes one that never rests, since a snapshot's sender sets its pace.
-func (s *space) NewBuilder() engine.Builder {
-	return builder{newDraft(emptyVersion(s), false, func() {}), map[uint64]bool{}}
+// NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's sender sets its pace.
+func (s *Space) NewBuilder() *Builder {
+	return &Builder{newDraft(emptyVersion(s), false, func() {}), map[uint64]bool{}}
 }
 
-func (s *space) Replace(with engine.Builder) error {
+// Replace swaps the space's keys for those of a finished builder, or for none if that is nil,
+// atomically and durably. It succeeds however damaged the old keys are. A view or an iterator
+// from before it may from then on fail or lack keys, and must still be closed.
+func (s *Space) Replace(with *Builder) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	d := newDraft(emptyVersion(s), true, nil)
 	if with != nil {
-		d = with.(builder).draft
+		d = with.draft
 	} else if err := d.finish(); err != nil {
 		return err
 	}
@@ -85,7 +104,7 @@ func (s *space) Replace(with engine.Builder) error {
 	}
 	s.damage.reset()
 	if with != nil {
-		for number := range with.(builder).damaged {
+		for number := range with.damaged {
 			s.damage.suspect(number)
 		}
 	}
@@ -97,7 +116,7 @@ func (s *space) Replace(with engine.Builder) error {
 }
 
 // conclude finishes a draft and commits it, or else removes what it wrote.
-func (s *space) conclude(d *draft) error {
+func (s *Space) conclude(d *draft) error {
 	if err := d.finish(); err != nil {
 		return errors.Join(err, d.discard())
 	}
@@ -105,7 +124,7 @@ func (s *space) conclude(d *draft) error {
 }
 
 // commit makes a finished draft the current version, first on disk and then for readers.
-func (s *space) commit(d *draft) error {
+func (s *Space) commit(d *draft) error {
 	// A compaction that finds the disk full is tried again every second. If each left its segments behind, they
 	// would take all the room that an operator frees.
 	if err := s.stageManifest(d.next); err != nil {
@@ -136,7 +155,7 @@ func (s *space) commit(d *draft) error {
 }
 
 // closeDeleted gives the disk back the room of the deleted segments that no reader can still need.
-func (s *space) closeDeleted() {
+func (s *Space) closeDeleted() {
 	s.older = slices.DeleteFunc(s.older, func(v *version) bool { return v.readers.Load() == 0 })
 	for number, f := range s.deleted {
 		if !slices.ContainsFunc(s.older, func(v *version) bool { return v.has(number) }) {
@@ -150,11 +169,11 @@ func (s *space) closeDeleted() {
 	s.lingering.Store(len(s.deleted) > 0)
 }
 
-func (s *space) openSegment(number uint64) (file, error) {
+func (s *Space) openSegment(number uint64) (file, error) {
 	return s.store.fs.OpenForRandomReads(s.segmentPath(number))
 }
 
-func (s *space) removeSegment(number uint64, mirrored bool) error {
+func (s *Space) removeSegment(number uint64, mirrored bool) error {
 	return s.store.remove(s.segmentPaths(number, mirrored))
 }
 

@@ -17,7 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/vfs"
 )
 
-// Store implements engine.Engine.
+// Store holds all of a node's spaces.
 type Store struct {
 	fs     vfs.FS
 	dir    string
@@ -30,7 +30,7 @@ type Store struct {
 	written atomic.Uint64
 
 	mu     sync.Mutex
-	spaces map[engine.SpaceID]*space
+	spaces map[engine.SpaceID]*Space
 }
 
 // tuning has the sizes that are smaller on a simulated node, so that its few keys split pages and are compacted too.
@@ -54,9 +54,10 @@ func tuningFor(c engine.Config) tuning {
 	}
 }
 
-// Open is an engine.Opener. It reads the manifests, and nothing of the segments.
-func Open(c engine.Config) (engine.Engine, error) {
-	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*space{}}
+// Open opens a store's folder, which may be empty. Damage does not make it fail, and makes it delete nothing.
+// It reads the manifests, and nothing of the segments.
+func Open(c engine.Config) (*Store, error) {
+	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
 	}
@@ -72,7 +73,7 @@ func Open(c engine.Config) (engine.Engine, error) {
 	for _, id := range c.Saved {
 		isSegment := func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%d-", id)) }
 		if st.spaces[id] == nil && slices.ContainsFunc(names, isSegment) {
-			st.space(id).load() // which finds that neither manifest can be read
+			st.Space(id).load() // which finds that neither manifest can be read
 		}
 	}
 	// The last process may have died just after it renamed a manifest. If that were not made durable before the
@@ -81,7 +82,7 @@ func Open(c engine.Config) (engine.Engine, error) {
 		return nil, errors.Join(err, st.Close())
 	}
 	for _, id := range slices.Sorted(maps.Keys(wrong)) {
-		if err := st.space(id).rewrite(wrong[id]); err != nil {
+		if err := st.Space(id).rewrite(wrong[id]); err != nil {
 			return nil, errors.Join(err, st.Close())
 		}
 	}
@@ -100,7 +101,7 @@ func (st *Store) load(names []string) map[engine.SpaceID]string {
 		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) || st.spaces[id] != nil {
 			continue
 		}
-		if path := st.space(id).load(); path != "" {
+		if path := st.Space(id).load(); path != "" {
 			wrong[id] = path
 		}
 	}
@@ -133,7 +134,7 @@ func (st *Store) removeUnnamed(names []string) error {
 	return nil
 }
 
-func (s *space) keepStrays(names []string) {
+func (s *Space) keepStrays(names []string) {
 	for _, name := range names {
 		var id engine.SpaceID
 		var number uint64
@@ -144,14 +145,12 @@ func (s *space) keepStrays(names []string) {
 	}
 }
 
-// Space implements engine.Engine, as do the methods below.
-func (st *Store) Space(id engine.SpaceID) engine.Space { return st.space(id) }
-
-func (st *Store) space(id engine.SpaceID) *space {
+// Space returns a space, which is empty if nothing was ever saved in it. It does not block.
+func (st *Store) Space(id engine.SpaceID) *Space {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.spaces[id] == nil {
-		s := &space{store: st, id: id, deleted: map[uint64]file{}}
+		s := &Space{store: st, id: id, deleted: map[uint64]file{}}
 		s.damage.reset()
 		s.current.Store(emptyVersion(s))
 		st.spaces[id] = s
@@ -160,7 +159,7 @@ func (st *Store) space(id engine.SpaceID) *space {
 }
 
 // allSpaces returns them in order, so that a simulated run can be replayed.
-func (st *Store) allSpaces() (spaces []*space) {
+func (st *Store) allSpaces() (spaces []*Space) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(st.spaces)) {
@@ -169,6 +168,7 @@ func (st *Store) allSpaces() (spaces []*space) {
 	return spaces
 }
 
+// Spaces lists, in order, the spaces that have keys.
 func (st *Store) Spaces() (ids []engine.SpaceID, _ error) {
 	for _, s := range st.allSpaces() {
 		if !s.current.Load().empty() {
@@ -178,6 +178,7 @@ func (st *Store) Spaces() (ids []engine.SpaceID, _ error) {
 	return ids, nil
 }
 
+// Close comes after every view and iterator is closed, and nothing comes after it.
 func (st *Store) Close() (err error) {
 	for _, s := range st.allSpaces() {
 		s.older = nil

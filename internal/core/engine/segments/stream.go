@@ -24,7 +24,7 @@ var strides = sync.Pool{New: func() any { return new([strideBytes]byte) }}
 
 // stream writes things of a like lifetime, into one segment after another.
 type stream struct {
-	space    *space
+	space    *Space
 	mirrored bool
 	files    []vfs.File // the segment and any mirror; none between segments
 	segment  uint64

@@ -7,9 +7,9 @@ import (
 	"tidewell.dev/homeport/internal/core/engine"
 )
 
-// version is a space between two changes. It implements engine.View.
+// version is a space between two changes.
 type version struct {
-	space *space
+	space *Space
 	// pages are in order. There is at least one, and the first has no lower bound.
 	pages    []page
 	segments map[uint64]segment
@@ -34,7 +34,7 @@ type page struct {
 	locates bool
 }
 
-func emptyVersion(s *space) *version {
+func emptyVersion(s *Space) *version {
 	return &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
 }
 
@@ -108,7 +108,7 @@ func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
 	return *buffer, err
 }
 
-// Get implements engine.Reader.
+// Get implements Reader.
 func (v *version) Get(key, buffer []byte) ([]byte, error) {
 	p := &v.pages[v.pageOf(key)]
 	for _, h := range [...]*handle{p.delta, p.base} {
@@ -128,5 +128,5 @@ func (v *version) Get(key, buffer []byte) ([]byte, error) {
 	return nil, v.unreadable
 }
 
-// Close implements engine.View. The files are closed later, off the loop, since closing a deleted one frees its blocks.
+// Close ends a view. The files are closed later, off the loop, since closing a deleted one frees its blocks.
 func (v *version) Close() { v.readers.Add(-1) }

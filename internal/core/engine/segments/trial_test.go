@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"bytes"
@@ -20,13 +20,12 @@ var spaceIDs = []engine.SpaceID{0, 7, 0xfffe}
 type trial struct {
 	*testing.T
 	*rand.Rand
-	open   engine.Opener
-	engine engine.Engine
+	engine *Store
 	models map[engine.SpaceID]model
 }
 
-func newTrial(t *testing.T, open engine.Opener, seed uint64, fs vfs.FS) *trial {
-	r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), open: open, models: map[engine.SpaceID]model{}}
+func newTrial(t *testing.T, seed uint64, fs vfs.FS) *trial {
+	r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), models: map[engine.SpaceID]model{}}
 	r.engine = r.mustOpen(fs)
 	t.Cleanup(r.close)
 	return r
@@ -39,9 +38,9 @@ func (r *trial) must(err error) {
 	}
 }
 
-func (r *trial) mustOpen(fs vfs.FS) engine.Engine {
+func (r *trial) mustOpen(fs vfs.FS) *Store {
 	r.Helper()
-	e, err := Open(r, r.open, fs, dataDir)
+	e, err := openSmall(r, fs)
 	r.must(err)
 	return e
 }
@@ -113,7 +112,7 @@ func (r *trial) change(id engine.SpaceID) (next model, replaces bool, do func() 
 	return r.models[id].after(edit), false, func() error { return space.Save(edit.Changes()) }
 }
 
-func build(space engine.Space, m model) (engine.Builder, error) {
+func build(space *Space, m model) (*Builder, error) {
 	b := space.NewBuilder()
 	for i, key := range slices.Sorted(maps.Keys(m)) {
 		if b.Set([]byte(key), m[key]); i%100 == 0 && b.Pause() != nil {
@@ -123,7 +122,7 @@ func build(space engine.Space, m model) (engine.Builder, error) {
 	return b, b.Finish()
 }
 
-func replace(space engine.Space, m model) error {
+func replace(space *Space, m model) error {
 	b, err := build(space, m)
 	if err == nil {
 		err = space.Replace(b)
@@ -145,7 +144,7 @@ func (r *trial) grow(changes int) {
 }
 
 // probe gets some keys, and wanders through a range in both directions.
-func (r *trial) probe(from engine.Reader, id engine.SpaceID, m model) (err error) {
+func (r *trial) probe(from Reader, id engine.SpaceID, m model) (err error) {
 	for range 10 {
 		if err := m.checkGet(from, r.key(id)); err != nil {
 			return err
@@ -166,7 +165,7 @@ func (r *trial) probe(from engine.Reader, id engine.SpaceID, m model) (err error
 }
 
 // move moves an iterator that should be at keys[at], and returns where it should be then.
-func (r *trial) move(it engine.Iterator, id engine.SpaceID, keys []string, at int) (found bool, _ int) {
+func (r *trial) move(it *Iterator, id engine.SpaceID, keys []string, at int) (found bool, _ int) {
 	if 0 <= at && at < len(keys) && r.IntN(10) > 0 {
 		if r.IntN(2) == 0 {
 			return it.Next(), at + 1
@@ -187,7 +186,7 @@ func (r *trial) move(it engine.Iterator, id engine.SpaceID, keys []string, at in
 }
 
 // holds checks that every space of an engine is as its model, or else that one space is as given.
-func (r *trial) holds(e engine.Engine, changing engine.SpaceID, orElse model) {
+func (r *trial) holds(e *Store, changing engine.SpaceID, orElse model) {
 	r.Helper()
 	listed, err := e.Spaces()
 	r.must(err)

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"bytes"
@@ -58,7 +58,7 @@ func (m model) equal(other model) bool { return maps.EqualFunc(m, other, bytes.E
 // errWrong marks an answer that is not the model's, as opposed to a failure to answer.
 var errWrong = errors.New("wrong answer")
 
-func (m model) checkGet(from engine.Reader, key []byte) error {
+func (m model) checkGet(from Reader, key []byte) error {
 	got, err := from.Get(key, nil)
 	if want, has := m[string(key)]; err == nil && (has != (got != nil) || !bytes.Equal(got, want)) {
 		return fmt.Errorf("%w: %q is %.20q (found: %v), want %.20q (%v)", errWrong, key, got, got != nil, want, has)
@@ -67,7 +67,7 @@ func (m model) checkGet(from engine.Reader, key []byte) error {
 }
 
 // checkAt compares an iterator that has just moved with the model's key of this index, if there is one.
-func (m model) checkAt(it engine.Iterator, found bool, keys []string, i int) error {
+func (m model) checkAt(it *Iterator, found bool, keys []string, i int) error {
 	switch has := 0 <= i && i < len(keys); {
 	case !found && it.Error() != nil:
 		return it.Error()
@@ -86,7 +86,7 @@ func (m model) checkAt(it engine.Iterator, found bool, keys []string, i int) err
 }
 
 // read returns all that a reader has in a range.
-func read(from engine.Reader, r engine.Range) (_ model, err error) {
+func read(from Reader, r engine.Range) (_ model, err error) {
 	it, err := from.Iterate(r)
 	if err != nil {
 		return nil, err

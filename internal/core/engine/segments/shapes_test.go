@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ const (
 // shard makes up one space's keys. Its records are numbered in the order of their keys.
 type shard struct {
 	shape
-	engine.Space
+	*Space
 	id     engine.SpaceID
 	size   int // in records
 	saves  int // of writes

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"errors"
@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
@@ -83,10 +82,10 @@ func (r *trial) liveBytes() (size int) {
 }
 
 // giveBack churns, also on a disk that fills just as each compaction is about to commit.
-func giveBack(t *testing.T, open engine.Opener, seed uint64) {
+func giveBack(t *testing.T, seed uint64) {
 	const slackBytes = 64 << 10
 	disk := newCountingDisk()
-	r := newTrial(t, open, seed, disk)
+	r := newTrial(t, seed, disk)
 	for range 30 {
 		view := r.engine.Space(r.space()).View()
 		r.grow(4)

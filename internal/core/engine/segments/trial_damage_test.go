@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"bytes"
@@ -66,9 +66,9 @@ func (r *trial) spoil(fs vfs.FS) {
 
 // spreadDamage saves and compacts over spoiled files before anything has read them. Neither may give their bytes a new
 // checksum. One spoiled file may cost nothing but values, and Repair must mend those.
-func spreadDamage(t *testing.T, open engine.Opener, seed uint64) {
+func spreadDamage(t *testing.T, seed uint64) {
 	fs := memfs.New()
-	r := newTrial(t, open, seed, fs)
+	r := newTrial(t, seed, fs)
 	for r.grow(8); len(r.fileNames(fs)) == 0; {
 		r.grow(1)
 	}

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"errors"
@@ -28,21 +28,21 @@ const (
 	listedRecords = 20
 )
 
-// Benchmark loads each shape on the real disk, and then writes, reads and reopens it, with no skew and
+// BenchmarkShapes loads each shape on the real disk, and then writes, reads and reopens it, with no skew and
 // no cache in front. Costs are the process's CPU time, background work included. Run it with
 // -benchtime 1x, and one shape to a process if its resident memory is to mean anything.
-func Benchmark(b *testing.B, open engine.Opener) {
+func BenchmarkShapes(b *testing.B) {
 	for _, s := range shapes {
 		b.Run(s.name, func(b *testing.B) {
-			n := &node{B: b, shape: s, open: open, dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
+			n := &node{B: b, shape: s, dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 1))}
 			n.makeShards()
 			n.start()
 			defer func() { n.must(n.engine.Close()) }()
 			n.load()
 			n.churn()
 			n.reads("get", readsPerPhase, n.get)
-			n.reads("list", readsPerPhase/4, func(s *shard) error { return n.list(s, engine.Iterator.First, engine.Iterator.Next) })
-			n.reads("list-back", readsPerPhase/4, func(s *shard) error { return n.list(s, engine.Iterator.Last, engine.Iterator.Prev) })
+			n.reads("list", readsPerPhase/4, func(s *shard) error { return n.list(s, (*Iterator).First, (*Iterator).Next) })
+			n.reads("list-back", readsPerPhase/4, func(s *shard) error { return n.list(s, (*Iterator).Last, (*Iterator).Prev) })
 			n.reopen()
 			b.ReportMetric(float64(usage.PeakMemoryBytes()>>20), "resident-MiB")
 			b.ReportMetric(0, "ns/op")
@@ -53,10 +53,9 @@ func Benchmark(b *testing.B, open engine.Opener) {
 type node struct {
 	*testing.B
 	shape
-	open   engine.Opener
 	dir    string
 	random *rand.Rand
-	engine engine.Engine
+	engine *Store
 	shards []*shard
 
 	key, buffer []byte
@@ -84,7 +83,7 @@ func (n *node) start() {
 	c, err := prepare(n, osfs.FS{}, n.dir)
 	n.must(err)
 	c.MemoryBytes, c.UnsavedBytes = n.memoryBytes, min(n.memoryBytes/16, 64<<20)
-	n.engine, err = n.open(c)
+	n.engine, err = Open(c)
 	n.must(err)
 	for _, s := range n.shards {
 		s.Space = n.engine.Space(s.id)
@@ -163,7 +162,7 @@ func (n *node) find(s *shard, key []byte) error {
 	return err
 }
 
-func (n *node) list(s *shard, first, next func(engine.Iterator) bool) error {
+func (n *node) list(s *shard, first, next func(*Iterator) bool) error {
 	from, listed := n.random.IntN(s.size-listedRecords), 0
 	it, err := s.Iterate(engine.Range{Start: s.recordKey(nil, from), End: s.recordKey(nil, from+listedRecords)})
 	if err != nil {

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"errors"
@@ -14,12 +14,12 @@ import (
 
 var effort = flag.Uint64("effort", 1, "how many times the usual number of seeds the attacks on an engine get")
 
-// RunFaults attacks an engine that starts no goroutine, and so does the same operations on the disk each time.
-func RunFaults(t *testing.T, open engine.Opener) {
+// TestFaults relies on the store starting no goroutine, so that it does the same operations on the disk each time.
+func TestFaults(t *testing.T) {
 	for _, test := range []struct {
 		name  string
 		seeds uint64
-		run   func(*testing.T, engine.Opener, uint64)
+		run   func(*testing.T, uint64)
 	}{
 		{"AChangeMayFailAtAnyOperation", 8, failEverywhere((*trial).failingChange)},
 		{"ACompactionMayFailAtAnyOperation", 3, failEverywhere((*trial).failingCompaction)},
@@ -31,7 +31,7 @@ func RunFaults(t *testing.T, open engine.Opener) {
 		for seed := range test.seeds * *effort {
 			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				test.run(t, open, seed)
+				test.run(t, seed)
 			})
 		}
 	}
@@ -59,17 +59,17 @@ type mishap struct {
 }
 
 // failEverywhere repeats an attempt on copies of one disk, which fails at its first operation, then at its second, and so on.
-func failEverywhere(attempt func(r *trial, disk *faultyDisk, allowed int) mishap) func(*testing.T, engine.Opener, uint64) {
-	return func(t *testing.T, open engine.Opener, seed uint64) {
+func failEverywhere(attempt func(r *trial, disk *faultyDisk, allowed int) mishap) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
 		files := memfs.NewCrashable()
-		origin := newTrial(t, open, seed, files)
+		origin := newTrial(t, seed, files)
 		for origin.grow(5); !origin.engine.Stats().CompactionDue; {
 			origin.grow(1)
 		}
 		origin.close()
 		for allowed, reached := 0, true; reached; allowed++ {
 			disk := newFaultyDisk(files.CrashClone(memfs.Crash{}), rand.New(rand.NewPCG(seed, uint64(allowed))))
-			r := newTrial(t, open, seed+1000, disk)
+			r := newTrial(t, seed+1000, disk)
 			maps.Copy(r.models, origin.models)
 			m := attempt(r, disk, allowed)
 			reached = disk.allowed < 0
@@ -120,7 +120,7 @@ func (r *trial) survive(disk *faultyDisk, m mishap) {
 	// The next start may fail too. Whatever one finds, Raft then builds on, so a power loss must not take that back.
 	disk.failAfter(disk.random.IntN(40))
 	var err error
-	r.engine, err = Open(r, r.open, disk, dataDir)
+	r.engine, err = openSmall(r, disk)
 	if disk.mend(); errors.Is(err, engine.ErrDamaged) {
 		r.Fatalf("a disk that refused was taken for a damaged one: %v", err)
 	} else if err != nil {
@@ -134,9 +134,9 @@ func (r *trial) survive(disk *faultyDisk, m mishap) {
 }
 
 // lifeAfterLife keeps one disk through many failures, so that each start meets what the last ones left behind.
-func lifeAfterLife(t *testing.T, open engine.Opener, seed uint64) {
+func lifeAfterLife(t *testing.T, seed uint64) {
 	disk := newFaultyDisk(memfs.NewCrashable(), rand.New(rand.NewPCG(seed, 1)))
-	r := newTrial(t, open, seed, disk)
+	r := newTrial(t, seed, disk)
 	for range 15 {
 		r.grow(r.IntN(3))
 		attempt := []func(*faultyDisk, int) mishap{r.failingChange, r.failingCompaction}[r.IntN(2)]

@@ -1,5 +1,4 @@
-// Package enginetest holds an engine to the promises of package engine, on a disk in memory.
-package enginetest
+package segments
 
 import (
 	"encoding/binary"
@@ -21,16 +20,18 @@ import (
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
-const dataDir = "data"
+const dataDir, smallMemoryBytes = "data", 1 << 20
 
-// Open opens an engine in a folder as a node would, with very little memory.
-func Open(t testing.TB, open engine.Opener, fs vfs.FS, dir string) (engine.Engine, error) {
-	c, err := prepare(t, fs, dir)
+// openSmall opens a store as a node would, with very little memory.
+func openSmall(t testing.TB, fs vfs.FS) (*Store, error) { return openWith(t, fs, smallMemoryBytes) }
+
+func openWith(t testing.TB, fs vfs.FS, memoryBytes int64) (*Store, error) {
+	c, err := prepare(t, fs, dataDir)
 	if err != nil {
 		return nil, err
 	}
-	c.MemoryBytes, c.UnsavedBytes = 1<<20, 64<<10
-	return open(c)
+	c.MemoryBytes, c.UnsavedBytes = memoryBytes, 64<<10
+	return Open(c)
 }
 
 func prepare(t testing.TB, fs vfs.FS, dir string) (engine.Config, error) {
@@ -49,12 +50,12 @@ func prepare(t testing.TB, fs vfs.FS, dir string) (engine.Config, error) {
 	return c, err
 }
 
-// Run runs every test of conformance.
-func Run(t *testing.T, open engine.Opener) {
+// TestConformance holds the store to what its methods promise, on a disk in memory.
+func TestConformance(t *testing.T) {
 	for _, test := range []struct {
 		name  string
 		seeds uint64
-		run   func(*testing.T, engine.Opener, uint64)
+		run   func(*testing.T, uint64)
 	}{
 		{"ASpaceIsAnOrderedMap", 4, orderedMap},
 		{"APowerLossLeavesEachChangeWholeOrAbsent", 3, powerLoss},
@@ -62,14 +63,14 @@ func Run(t *testing.T, open engine.Opener) {
 		{"ReadersSeeEachSaveWhole", 1, concurrentReaders},
 	} {
 		for seed := range test.seeds {
-			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) { test.run(t, open, seed) })
+			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) { test.run(t, seed) })
 		}
 	}
 }
 
-func orderedMap(t *testing.T, open engine.Opener, seed uint64) {
+func orderedMap(t *testing.T, seed uint64) {
 	fs := memfs.New()
-	r := newTrial(t, open, seed, fs)
+	r := newTrial(t, seed, fs)
 	for range 8 {
 		viewed := r.space()
 		view, then := r.engine.Space(viewed).View(), r.models[viewed]
@@ -93,11 +94,11 @@ func orderedMap(t *testing.T, open engine.Opener, seed uint64) {
 }
 
 // powerLoss copies the disk before many of the operations that change it, keeping some of what is not yet synced.
-func powerLoss(t *testing.T, open engine.Opener, seed uint64) {
+func powerLoss(t *testing.T, seed uint64) {
 	var mu sync.Mutex
 	var images []*memfs.FS
 	disk, luck := memfs.NewCrashable(), rand.New(rand.NewPCG(seed, 1))
-	r := newTrial(t, open, seed, disk.Faulty(func(op errorfs.Op) error {
+	r := newTrial(t, seed, disk.Faulty(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt || luck.IntN(16) == 0) {
@@ -131,9 +132,9 @@ func (r *trial) recovers(image vfs.FS, changing engine.SpaceID, orElse model) {
 }
 
 // damage flips a bit. Once the values that it costs are supplied, every space must hold just what it did.
-func damage(t *testing.T, open engine.Opener, seed uint64) {
+func damage(t *testing.T, seed uint64) {
 	disk := memfs.New()
-	r := newTrial(t, open, seed, disk)
+	r := newTrial(t, seed, disk)
 	r.grow(10)
 	r.close()
 	r.flipABit(disk)
@@ -159,9 +160,9 @@ func (r *trial) flipABit(disk *memfs.FS) {
 }
 
 // concurrentReaders has each Save move a log on by one entry, and set two other keys to its number.
-func concurrentReaders(t *testing.T, open engine.Opener, seed uint64) {
+func concurrentReaders(t *testing.T, seed uint64) {
 	const saves, entries = 150, 40
-	space := newTrial(t, open, seed, memfs.New()).engine.Space(engine.SpaceOf([]byte("ke")))
+	space := newTrial(t, seed, memfs.New()).engine.Space(engine.SpaceOf([]byte("ke")))
 	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
 	var saved atomic.Uint64
 	var readers sync.WaitGroup

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"errors"
@@ -10,13 +10,17 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // race has readers hold views while one goroutine saves and another compacts, with too little memory for the index.
-func race(t *testing.T, open engine.Opener, seed uint64) {
+func race(t *testing.T, seed uint64) {
 	const id, saves = engine.SpaceID(7), 60
-	starved := func(c engine.Config) (engine.Engine, error) { c.MemoryBytes /= 100; return open(c) }
-	r := newTrial(t, starved, seed, newCountingDisk())
+	r := newTrial(t, seed, memfs.New())
+	r.close()
+	var err error
+	r.engine, err = openWith(t, newCountingDisk(), smallMemoryBytes/100)
+	r.must(err)
 	edits, models := make([]Edit, saves), []model{{}}
 	for i := range edits {
 		edits[i] = r.edit(id)
@@ -47,7 +51,7 @@ func race(t *testing.T, open engine.Opener, seed uint64) {
 }
 
 // holdView checks that a view is of a moment during the call, and stays so for a few more saves.
-func (r *trial) holdView(space engine.Space, id engine.SpaceID, models []model, saved *atomic.Int64) error {
+func (r *trial) holdView(space *Space, id engine.SpaceID, models []model, saved *atomic.Int64) error {
 	least, view, most := saved.Load(), space.View(), min(saved.Load()+1, int64(len(models)-1))
 	defer view.Close()
 	got, err := read(view, id.Span())

@@ -1,4 +1,4 @@
-package enginetest
+package segments
 
 import (
 	"math/rand/v2"
