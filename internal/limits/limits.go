@@ -54,14 +54,15 @@ const MessageBytes = 64 << 20
 const (
 	DefaultTokenWait = time.Second
 	LongestWait      = 30 * time.Second // for a token or a log entry
-	WriteWait        = 3 * time.Second
+	WriteWait        = 3 * time.Second  // to be proposed
+	OutcomeWait      = 5 * time.Second  // beyond that, for the outcome of a write that may have been
 	FarWriteWait     = 900 * time.Millisecond
 )
 
 // SmallWriteBytes is the largest write that even a new connection carries over the link within FarWriteWait.
 const SmallWriteBytes = 32 << 10
 
-// TimeForSize is how much longer than WriteWait a write of so many bytes may take, once it is under way.
+// TimeForSize is how much longer than a small one a write of so many bytes may take to reach the other region.
 // A large one gets a few seconds to wait behind others, and the time that it needs at 4 Mbit/s.
 func TimeForSize(bytes int) time.Duration {
 	if bytes <= SmallWriteBytes {

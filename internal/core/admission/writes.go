@@ -106,7 +106,7 @@ type waiter struct {
 	asked, expires machine.Instant
 }
 
-// Write admits or sheds a tenant's write under a credential, by its deadline and perhaps at once.
+// Write admits or sheds a tenant's write under a credential, perhaps at once. It admits none after its deadline.
 func (c *Control) Write(credential, name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
 	now, queue := c.m.Now(), queueName{name, cost > allowance}
@@ -116,7 +116,7 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 		t = &tenant{queueName: queue}
 		w.tenants[queue] = t
 	}
-	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline.Add(-2*sweepPeriod))}
+	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline)}
 	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
 		return

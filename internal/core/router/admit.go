@@ -11,10 +11,11 @@ import (
 // candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
 // whether it came from a client, another node or the other region.
 type candidate struct {
-	router  *Router
-	job     *job
-	shard   *shard.Shard
-	mayRead int
+	router   *Router
+	job      *job
+	shard    *shard.Shard
+	mayRead  int
+	admitted bool
 }
 
 // admit proposes a write in its tenant's turn, or sheds it.
@@ -30,13 +31,16 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 		tenant = "creations by " + j.Actor
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	r.Admission.Write(j.Actor, tenant, cost, j.deadline, &candidate{r, j, s, s.MayRead(request)})
+	c := &candidate{router: r, job: j, shard: s, mayRead: s.MayRead(request)}
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, c)
+	j.queued = j.queued || !c.admitted
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
 // has packed the commit.
 func (c *candidate) Admit(pass admission.Pass) {
 	r, j := c.router, c.job
+	c.admitted = true
 	if j.GetRequest().Expired(r.m.Now().Sub(j.began)) {
 		c.Shed() // its caller has gone
 	}
@@ -62,7 +66,15 @@ func (c *candidate) Admit(pass admission.Pass) {
 func (c *candidate) MayRead() int { return c.mayRead }
 
 func (c *candidate) Shed() {
-	c.router.refuse(c.job, pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less"))
+	if r, j := c.router, c.job; r.m.Now() >= j.deadline {
+		r.expire(j)
+	} else {
+		r.refuse(j, errShed())
+	}
+}
+
+func errShed() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less")
 }
 
 // admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region

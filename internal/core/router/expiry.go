@@ -15,19 +15,19 @@ import (
 // transit is the longest that a change may be on its way. It leaves a far write time to cross the link.
 const transit = limits.FarWriteWait / 2
 
-// askInTime asks for a change. If the receiver finds it late, that is most often because this node
-// had no recent reading of its clock. The refusal brings one, so it is asked once more.
-func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
-	r.askExpiring(to, q, deadline, func(a *routerpb.Answer) {
+// askInTime asks for a change that must start by a deadline, and waits for its answer for a grace beyond that. If the receiver
+// finds it late, that is most often because this node had no recent reading of its clock. The refusal brings one, so it is asked once more.
+func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
+	r.askExpiring(to, q, deadline, grace, func(a *routerpb.Answer) {
 		if a.GetLate() && r.m.Now() < deadline {
-			r.askExpiring(to, q, deadline, done)
+			r.askExpiring(to, q, deadline, grace, done)
 		} else {
 			done(a)
 		}
 	})
 }
 
-func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, done func(*routerpb.Answer)) {
+func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
 	clock := r.clocks[to]
 	if clock == nil {
 		clock = &machine.PeerClock{}
@@ -35,7 +35,7 @@ func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline mac
 	}
 	q.PatienceMs = uint32(deadline.Sub(r.m.Now()).Milliseconds())
 	q.Life, q.Expiry = clock.Life, int64(clock.AtLeast(deadline))
-	r.line.Ask(to, q, deadline.Add(limits.TimeForSize(q.GetRequest().SizeVT())), func(a *routerpb.Answer) {
+	r.line.Ask(to, q, deadline.Add(grace), func(a *routerpb.Answer) {
 		if a.GetLife() != 0 {
 			clock.Observe(a.Life, machine.Instant(a.Clock), r.m.Now())
 		}

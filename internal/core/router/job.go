@@ -56,11 +56,15 @@ type job struct {
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
 	// ended without saying whether it did.
 	out, uncertain bool
+	// queued says that it has had to wait behind other writes, here or at a node that it was passed to.
+	queued bool
 }
 
 func (j *job) answered() bool { return j.Question == nil }
 
 func (j *job) isOrder() bool { return j.Group == directoryGroup }
+
+func (j *job) isWrite() bool { return j.GetRequest() != nil && j.GetRequest().Writes() && !j.isOrder() }
 
 // changes reports whether the job may change anything, and so must not start late.
 func (j *job) changes() bool {
@@ -98,7 +102,15 @@ func (j *job) patience() time.Duration {
 }
 
 // grace is how long after its deadline an attempt that is under way may still finish. None starts in that time.
-func (j *job) grace() time.Duration { return limits.TimeForSize(j.GetRequest().SizeVT()) }
+//
+// A write that has queued for 2.5 s has half a second left, and a round of Raft on busy machines can take longer. To give
+// up then would leave its outcome unknown though nothing has failed. A leader that does fail ends the wait at once.
+func (j *job) grace() time.Duration {
+	if !j.isWrite() {
+		return 0
+	}
+	return max(limits.OutcomeWait, limits.TimeForSize(j.GetRequest().SizeVT()))
+}
 
 func (r *Router) askShard(id uint32, request *pb.Request, reply func(*pb.Response)) {
 	if int(id) >= len(r.shards) {
@@ -155,10 +167,23 @@ func (r *Router) expire(j *job) {
 		j.timeout = r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
 	case j.out:
 		r.refuse(j, errNoAnswer())
-	case j.fallback != nil:
-		r.respond(j, j.fallback)
+	case j.isWrite() && j.source == nearNode:
+		r.decline(j, j.whyLate()) // The node that passed it on may have more time than it gave this one.
 	default:
-		r.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node that serves this answered in time; try again"))
+		r.respond(j, j.whyLate())
+	}
+}
+
+// whyLate returns the answer to a job whose time has run out. A write that has spent some of it in a queue was stopped
+// by load, even if it then also met a change of leader: without the queue it would have had time for that.
+func (j *job) whyLate() *pb.Response {
+	switch {
+	case j.queued && (j.fallback == nil || j.fallback.GetError().GetCode() == pb.Code_CODE_UNAVAILABLE):
+		return errShed().Response()
+	case j.fallback != nil:
+		return j.fallback
+	default:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node that serves this answered in time; try again").Response()
 	}
 }
 

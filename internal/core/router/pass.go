@@ -27,7 +27,7 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 		return
 	}
 	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
-	deadline := j.hopDeadline(now)
+	deadline, grace := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
 		switch {
 		case j.isOrder() && j.repeatable():
@@ -35,23 +35,24 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 		case !j.isOrder() && local == nil:
 			passed = r.watchDelegate(to, j.Group, passed)
 		}
-		r.askInTime(to, j.Question, deadline, passed)
+		r.askInTime(to, j.Question, deadline, grace, passed)
 	} else {
 		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
 		r.line.Ask(to, j.Question, deadline, passed)
 	}
 }
 
-// hopDeadline returns when to give up on one node, leaving time to try another if that is safe.
-func (j *job) hopDeadline(now machine.Instant) machine.Instant {
+// hopDeadline returns by when one node must start on the job, and how much longer its answer is waited for. It leaves time
+// to ask again if that is safe, in case a message is lost. The last attempt has all the time that the job has.
+func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Duration) {
 	switch request := j.GetRequest(); {
-	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable() || j.grace() > 0:
-		return j.deadline
-	case request.Writes():
-		return min(j.deadline, now.Add(limits.FarWriteWait+hopPatience/4))
-	default:
-		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopPatience))
+	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable():
+	case !request.Writes():
+		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopPatience)), 0
+	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.FarWriteWait:
+		return now.Add(limits.FarWriteWait), hopPatience / 4
 	}
+	return j.deadline, j.grace()
 }
 
 func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
@@ -75,7 +76,7 @@ func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	case a == nil:
 		r.advance(j)
 	case a.Declined:
-		j.fallback = a.Response
+		j.fallback, j.queued = a.Response, j.queued || a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED
 		r.declined(j, to)
 	default:
 		r.finish(j, a)

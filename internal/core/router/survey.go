@@ -46,18 +46,19 @@ func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*router
 		}
 	}
 	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
-	ask := r.line.Ask
-	if q.GetVouchDisks() != nil {
-		ask = r.askInTime
-	}
 	for i, peer := range peers {
-		ask(peer, q, r.m.Now().Add(surveyWait), func(a *routerpb.Answer) {
+		answered := func(a *routerpb.Answer) {
 			answers[i] = a
 			left--
 			if left == 0 {
 				done(answers)
 			}
-		})
+		}
+		if deadline := r.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
+			r.askInTime(peer, q, deadline, 0, answered)
+		} else {
+			r.line.Ask(peer, q, deadline, answered)
+		}
 	}
 }
 

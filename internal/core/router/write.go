@@ -253,7 +253,8 @@ func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
 		r.later(j, e)
 	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
-		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, j.deadline.Add(j.grace()), func(delivered bool) {
+		by := r.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
+		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
 			if delivered {
 				r.acknowledge(j, result)
 			} else {

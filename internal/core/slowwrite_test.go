@@ -1,0 +1,63 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// slowRounds makes each round of Raft in a region take so long, as on machines that are short of processors.
+func (c *cluster) slowRounds(region pb.Region, round time.Duration) {
+	usual, slow := c.Delay, false
+	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		slow = from.Site == machine.Site(region) && topic == machine.TopicRaft
+	}
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if slow {
+			return round / 2
+		}
+		return usual(from, to)
+	}
+}
+
+func bulkCommits(tenant string, commits int) (requests []*pb.Request) {
+	ops := make([]*pb.Op, 200)
+	for i := range ops {
+		ops[i] = &pb.Op{Key: fmt.Sprint(i), Value: []byte("1")}
+	}
+	for range commits {
+		requests = append(requests, (&pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: ops}}}).CloneVT())
+	}
+	return requests
+}
+
+// The last writes to be admitted have waited for nearly all their time, and their round takes longer than is left.
+func TestAFloodOnSlowMachinesIsServedOrShed(t *testing.T) {
+	t.Parallel()
+	for _, entry := range []string{"the leader", "a follower"} {
+		t.Run("at "+entry, func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			n, others := c.leaderOf(east, "acme")
+			if entry == "a follower" {
+				n = others[0]
+			}
+			c.slowRounds(east, 800*time.Millisecond)
+			responses, await := c.sendAll(n, bulkCommits("acme", 100)...)
+			await()
+			var served uint64
+			for _, r := range responses {
+				if e := r.GetError(); e == nil {
+					served++
+				} else if e.Code != pb.Code_CODE_OVERLOADED || e.OutcomeUnknown {
+					t.Fatalf("a write was neither served nor shed: %v", e)
+				}
+			}
+			c.Run(5 * time.Second)
+			equal(c, "seq", c.tenant(east, "acme").Seq, served)
+		})
+	}
+}
