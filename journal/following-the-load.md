@@ -27,7 +27,7 @@ The old weights were whole numbers, half for data and half for requests. A shard
 a write counted as one read, the other region's writes did not count, and a disk's room mattered only when it was full.
 
 Now nodes report every five seconds how busy their cores are, and each replica's size and work. An entry of either log counts as three reads on each replica;
-that figure is an estimate, and a list still counts as one read. [Relieve](../internal/core/placement/relieve.go) takes one shard from the cell with the most work.
+that figure is an estimate, and a list still counts as one read. `Relieve` takes one shard from the cell with the most work.
 
 | 200 deals of the peak's 40,000 tenants to 48 shards in four cells, with room for two more shards each | The busiest cell over the mean: median, worst | Moves: median, most |
 |---|---|---|
@@ -46,7 +46,7 @@ That is arithmetic (`TestASkewedPeakIsEvenedByAFewMovesThatFitTheDisks`), not a 
 | Finer weights, for `Arrange` to even | It knows nothing of disks or of catching up, and would move many shards at once |
 | **Each member records how many shards its cell has gained or lost for load** | Chosen. `Arrange` leaves those out of its count, and needs no weights |
 
-[When a move may begin](../internal/core/directory/balance.go) depends on how busy the cell is: after 20 s at half of a node's cores, after five minutes at a quarter. The imbalance must also have lasted
+When a move may begin depends on how busy the cell is: after 20 s at half of a node's cores, after five minutes at a quarter. The imbalance must also have lasted
 as long as the previous move took, and a move is judged by the five seconds in which it would have gained least. So a hot spot that wanders moves nothing.
 
 ## On real processes

@@ -41,7 +41,7 @@ A large far write takes a second round trip, so far writes' p99 is 153 ms during
 ## Three loops for a cell
 
 [One node leads a whole cell](one-leader-a-cell.md), and its loop did about 2.3 times the work of a follower's. So when a leader's loop is over 60% busy for
-ten seconds while most of its cores are idle, the controller [deals its shards out](../internal/core/directory/leaders.go). Clients follow, since routes come from the placement.
+ten seconds while most of its cores are idle, the controller deals its shards out. Clients follow, since routes come from the placement.
 
 We had no large machines to try it on. So it was run on the two-core ones, with the condition about idle cores switched off: one cell a region,
 8,000 tenants, and few reads. The whole peak is 25,000 writes a second.

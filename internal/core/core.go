@@ -58,9 +58,6 @@ type Config struct {
 	SnapshotPieceBytes int
 
 	Traffic func() *pb.NodeTraffic
-	// Busy, if set, returns the processor time that the node has used so far, divided by its cores. LoopBusy
-	// comes with it, and returns the time for which the loop has been at work.
-	Busy, LoopBusy func() time.Duration
 }
 
 // Core is a running node, less its listeners.
@@ -73,10 +70,9 @@ type Core struct {
 
 // Start opens the node's store and starts its parts. It runs on the loop.
 func Start(m machine.Machine, c Config) (*Core, error) {
-	logBudget := cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes)
 	d := directory.New(m, directory.Config{
 		Shards: c.Shards, Founders: c.Founders, Far: c.Far, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
-		ReplaceAfter: c.ReplaceAfter, LogBudgetBytes: logBudget, FS: c.FS, Dir: c.Dir,
+		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
 	})
 	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
@@ -84,7 +80,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}
 	})
 	link := mirror.New(m, d, l, control, mirror.Config{
-		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: logBudget,
+		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
@@ -108,27 +104,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	link.CallRoll = host.CallRoll
 	r.Start(host, failover.New(m, d, l, r))
 	core := &Core{host: host, directory: d, lease: l, router: r}
-	if c.Busy != nil {
-		d.SetUsage(func() directory.Usage { return core.usage(c.Busy(), c.LoopBusy()) })
-	}
 	d.SetAlone(core.alone)
 	d.Start(host)
 	return core, nil
-}
-
-// readsPerEntry is about how many reads cost a replica as much as one entry of either log, from the wire to the disk.
-const readsPerEntry = 3
-
-func (c *Core) usage(busy, loop time.Duration) directory.Usage {
-	u := directory.Usage{Busy: busy, Loop: loop, CatchingUp: c.router.Mirror.Backlogged(), Shards: map[uint32]directory.ShardUsage{}}
-	for s := range c.router.Copies {
-		// A replica that is not ready may yet take a snapshot, whose entries were no work of this node's.
-		if s.Status().Ready {
-			entries := s.Account().Outbox.End + s.Account().Inbox.End
-			u.Shards[s.ID] = directory.ShardUsage{Work: s.Requests() + readsPerEntry*entries, Bytes: c.host.StoredBytes(replica.GroupID(s.ID))}
-		}
-	}
-	return u
 }
 
 func (c *Core) alone() bool {

@@ -31,7 +31,6 @@ import (
 	"tidewell.dev/homeport/internal/system/quiet"
 	"tidewell.dev/homeport/internal/system/shm"
 	"tidewell.dev/homeport/internal/system/threads"
-	"tidewell.dev/homeport/internal/system/usage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -124,7 +123,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
-		Traffic: n.traffic.read, Busy: usage.PerCore(), LoopBusy: p.LoopBusy,
+		Traffic: n.traffic.read,
 	})
 }
 

@@ -30,7 +30,6 @@ type agent struct {
 	beating   cooldown
 	holdings  *directorypb.Holdings
 	confirmed uint64 // the revision of holdings that the steward has
-	gauge     gauge
 
 	obeyed    uint64 // the edition last placed
 	placed    map[uint32][]string
@@ -185,7 +184,6 @@ func (a *agent) report(editions *directorypb.Editions) {
 	r := &directorypb.Report{
 		Ticket: a.session, Editions: editions, Version: a.near.chart.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
-		Load: a.gauge.measure(now),
 	}
 	if a.confirmed != a.holdings.Revision {
 		r.Holdings = a.holdings

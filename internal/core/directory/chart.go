@@ -25,7 +25,7 @@ func byNameAndHash(a, b *pb.Credential) int {
 
 func sameMember(a, b *member) bool {
 	return a.Peer == b.Peer && a.Zone == b.Zone && a.Grpc == b.Grpc && a.Http == b.Http &&
-		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down && a.ExtraShards == b.ExtraShards
+		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down
 }
 
 func sameGroup(a, b *group) bool {

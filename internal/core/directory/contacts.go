@@ -30,7 +30,6 @@ type contact struct {
 
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
-	load     *directorypb.Load
 }
 
 func (st *steward) contact(name, address string) *contact {
@@ -162,7 +161,7 @@ func (st *steward) admit() {
 		st.publish()
 		for i, c := range greeted {
 			if c.ticket == tickets[i] && !c.open {
-				c.open, c.load = true, nil
+				c.open = true
 				if c.holdings != nil {
 					c.holdings.Revision = 0 // It may have restarted, and count from the start.
 				}
@@ -206,9 +205,6 @@ func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
 		}
 		c.holdings = r.Holdings
 		st.noticed()
-	}
-	if r.Load != nil {
-		c.load = r.Load
 	}
 	if r.Editions != nil {
 		c.editions = r.Editions

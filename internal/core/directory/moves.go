@@ -26,7 +26,6 @@ type goal struct {
 	nodes  []placement.Node
 	groups [][]string // in the chart's order
 	since  machine.Instant
-	dealt  bool // some cell has several leaders (leaders.go)
 }
 
 func (st *steward) aim() {
@@ -34,7 +33,7 @@ func (st *steward) aim() {
 	var nodes []placement.Node
 	for _, m := range c.Members {
 		if eligible(m) {
-			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone, Extra: int(m.ExtraShards)})
+			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
 		}
 	}
 	if slices.Equal(nodes, g.nodes) {

@@ -14,7 +14,6 @@ import (
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
-	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -38,21 +37,6 @@ type node struct {
 	host       *replica.Host
 	*Service
 	sent traffic
-	// room, if set, is what its disk says of itself.
-	room *vfs.DiskUsage
-}
-
-// measuredDisk is a node's disk, with the size that a test gives it.
-type measuredDisk struct {
-	vfs.FS
-	node *node
-}
-
-func (d measuredDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if d.node.room == nil {
-		return d.FS.GetDiskUsage(path)
-	}
-	return *d.node.room, nil
 }
 
 // meter counts what the directory sends.
@@ -114,7 +98,7 @@ func newWorld(seed uint64) *sim.World {
 func newRegion(t testing.TB, w *sim.World, site machine.Site, zones string, shards int) *region {
 	other := site.Region().Other().Name()
 	r := &region{t: t, world: w, site: site, formed: map[replica.GroupID]map[uint64]bool{},
-		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second, LogBudgetBytes: 1 << 30,
+		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second,
 			Far: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
 	for _, zone := range zones {
 		n := r.newNode(zone)
@@ -149,7 +133,7 @@ func (r *region) start(nodes ...*node) {
 		c.FS, c.Zone, c.GRPC = n.disk, n.zone, n.name+":2"
 		s := New(meter{n.machine, &n.sent}, c)
 		host, err := replica.Open(n.machine, replica.Config{
-			FS: measuredDisk{n.disk, n}, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
+			FS: n.disk, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
 			NewStateMachine: func(g *replica.Group) replica.StateMachine {
 				if g.ID() == replica.DirectoryGroup {
 					return s.NewStateMachine(g)

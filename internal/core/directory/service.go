@@ -32,8 +32,6 @@ type Config struct {
 	GRPC, HTTP string
 	// ReplaceAfter is how long a node may be silent before its copies are rebuilt elsewhere.
 	ReplaceAfter time.Duration
-	// LogBudgetBytes is the most that a node's logs may keep for the other region.
-	LogBudgetBytes uint64
 	// FS and Dir are where the node keeps its last charts.
 	FS  vfs.FS
 	Dir string
@@ -157,9 +155,6 @@ func (s *Service) Restart() replica.Restart {
 	}
 	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true, Lossy: true}
 }
-
-// SetUsage names the source of what this node has done so far. Without one, no shard is moved for its load.
-func (s *Service) SetUsage(read func() Usage) { s.agent.gauge.read = read }
 
 // changed starts and stops the steward. One steward lasts for one Raft term at most.
 func (s *Service) changed(status replica.Status) {

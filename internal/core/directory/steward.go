@@ -32,7 +32,6 @@ type steward struct {
 
 	census  census
 	goal    goal
-	balance balance
 	link    link
 	grantor grantor
 }
@@ -72,7 +71,6 @@ func (st *steward) tick() {
 	st.pullFar(now)
 	st.renewTrust(now)
 	st.finishSpreading()
-	st.watchLoad(now)
 	if st.planning.due(now, planGap) {
 		st.unplanned = true
 	}
@@ -99,7 +97,7 @@ func (st *steward) plan() (*chart, error) {
 	if st.census.over = !counting; counting {
 		return change, nil
 	}
-	for _, planner := range []func() *chart{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.move, st.relieve} {
+	for _, planner := range []func() *chart{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.move} {
 		if change := planner(); !isEmpty(change) {
 			return change, nil
 		}

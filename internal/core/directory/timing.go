@@ -20,8 +20,6 @@ const (
 	farWait = 2 * time.Second
 	// frozenAfter is how long a node may go without a tick before it drops its trust in its credentials.
 	frozenAfter = time.Second
-	// loadWindow is the time over which a node measures its load.
-	loadWindow = 5 * time.Second
 )
 
 // beat is the time between a node's reports. The steward hears 200 a second at most, however large

@@ -75,16 +75,6 @@ func (mr *Mirror) CatchingUp() bool {
 	return false
 }
 
-// Backlogged reports whether this node is working off a backlog, or a remote node that answers it is catching up.
-func (mr *Mirror) Backlogged() bool {
-	for _, k := range mr.copies {
-		if k.catchingUp() || k.drainBegan != 0 {
-			return true
-		}
-	}
-	return slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.answers() && p.catchingUp })
-}
-
 // RemoteIsCurrent reports whether the other region answers this node, and is not catching up itself.
 func (mr *Mirror) RemoteIsCurrent() bool {
 	return slices.ContainsFunc(mr.peers, (*peer).answers) &&

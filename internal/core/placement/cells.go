@@ -10,9 +10,7 @@ type cell struct {
 	nodes    []int
 	capacity int
 	shards   []*shard
-	// extra is what its nodes say of Node.Extra, kept within leeway either way.
-	extra, leeway int
-	// weight counts its shards, less the extra ones.
+	// weight counts its shards, and those that it is about to be given.
 	weight int
 }
 
@@ -40,23 +38,7 @@ func (r *region) formCells(shards []*shard) []*cell {
 		slices.Sort(c.nodes)
 		c.capacity = r.capacity(c.nodes)
 	}
-	r.allowExtras(cells, len(shards))
 	return cells
-}
-
-// allowExtras lets a cell differ from its share of the shards by half. Its nodes disagree on the
-// difference only if they come from different cells.
-func (r *region) allowExtras(cells []*cell, shards int) {
-	capacity := totalCapacity(cells)
-	for _, c := range cells {
-		sum := 0
-		for _, n := range c.nodes {
-			sum += r.nodes[n].Extra
-		}
-		c.leeway = shards * c.capacity / (2 * capacity)
-		c.extra = min(max(sum/len(c.nodes), -c.leeway), c.leeway)
-		c.weight = -c.extra
-	}
 }
 
 func totalCapacity(cells []*cell) (capacity int) {

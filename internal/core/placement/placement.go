@@ -7,8 +7,8 @@
 //
 // An arrangement has these properties, in order of precedence:
 //   - a shard has three copies on different nodes, over as many zones as there are;
-//   - cells have shards in proportion to what they can hold, apart from those that Relieve has moved
-//     for their load, and a cell's nodes share its copies evenly, while as few as possible lead them;
+//   - cells have shards in proportion to what they can hold, and a cell's nodes share its copies evenly,
+//     while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
 package placement
 
@@ -23,9 +23,6 @@ const Copies = 3
 // Node may hold copies. A node without a zone is taken to fail on its own.
 type Node struct {
 	Name, Zone string
-	// Extra is how many shards Relieve has given to the node's cell, less those that it has taken away.
-	// Without it Arrange would find the cells uneven, and move shards back.
-	Extra int
 }
 
 // Compare orders names so that "east-2" comes before "east-10". Cells are first cut in this order,

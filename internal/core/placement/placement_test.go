@@ -131,9 +131,6 @@ func TestAnyHistoryEndsInASoundAndStableLayout(t *testing.T) {
 		groups := make([][]string, rapid.IntRange(1, 100).Draw(t, "shards"))
 		for range 4 {
 			nodes := rapid.Permutation(all).Draw(t, "order")[:rapid.IntRange(3, len(all)).Draw(t, "nodes")]
-			for i := range nodes {
-				nodes[i].Extra = rapid.IntRange(-4, 4).Draw(t, "extra")
-			}
 			layout := Arrange(nodes, groups)
 			for i, names := range layout {
 				checkZones(t, nodes, names)

@@ -63,24 +63,6 @@ func gatherLeaders(c *cell) {
 	}
 }
 
-// DealLeaders gives the shards that a node leads to whichever of their nodes lead fewest, and reports whether
-// any changed hands. It replaces the lists that it changes.
-func DealLeaders(groups [][]string, crowded string) (dealt bool) {
-	led := map[string]int{}
-	for _, nodes := range groups {
-		led[nodes[0]]++
-	}
-	for i, nodes := range groups {
-		idlest := slices.MinFunc(nodes, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
-		if nodes[0] == crowded && led[idlest]+1 < led[crowded] {
-			at := slices.Index(nodes, idlest)
-			groups[i], dealt = slices.Concat(nodes[at:], nodes[:at]), true
-			led[idlest], led[crowded] = led[idlest]+1, led[crowded]-1
-		}
-	}
-	return dealt
-}
-
 func lightestFirst(nodes []int, load map[int]int) []int {
 	order := slices.Clone(nodes)
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(load[a], load[b]) })

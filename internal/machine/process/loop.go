@@ -42,7 +42,6 @@ type loop struct {
 	receivers [math.MaxUint8 + 1]func(machine.Sender, []byte)
 	timers    timers
 	backlog   []event // of callers' events
-	busy      time.Duration
 	alarm     *clock.Alarm
 	alarmAt   machine.Instant
 }
@@ -108,9 +107,6 @@ func (l *loop) Handle(topic machine.Topic, receive func(machine.Sender, []byte))
 
 func (l *loop) After(d time.Duration, f func()) { l.timers.add(clock.Now().Add(max(d, 0)), f) }
 
-// LoopBusy returns the time that the turns so far have taken. It runs on the loop.
-func (l *loop) LoopBusy() time.Duration { return l.busy }
-
 func (l *loop) run() {
 	defer close(l.stopped)
 	defer l.alarm.Close()
@@ -140,7 +136,6 @@ func (l *loop) run() {
 		}
 		now := l.serveCallers(began)
 
-		l.busy += now.Sub(began)
 		l.metrics.turns.Observe(now.Sub(began).Seconds())
 		l.rest(now)
 	}

@@ -14,13 +14,6 @@ func CPU() time.Duration {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
-// PerCore returns a function that divides CPU by the cores that the process may use. It must be called
-// before anything changes GOMAXPROCS.
-func PerCore() func() time.Duration {
-	cores := time.Duration(runtime.GOMAXPROCS(0))
-	return func() time.Duration { return CPU() / cores }
-}
-
 // PeakMemoryBytes returns the most memory that it has had resident.
 func PeakMemoryBytes() uint64 {
 	peak := uint64(read().Maxrss)

@@ -167,9 +167,7 @@ type Member struct {
 	// It has stayed silent for too long, or has never reported. It is given nothing to hold.
 	Away bool `protobuf:"varint,7,opt,name=away,proto3" json:"away,omitempty"`
 	// It is silent now. Observed by the leader, not committed.
-	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
-	// How many shards its cell has been given for their load, less those that were taken away.
-	ExtraShards   int32 `protobuf:"zigzag32,9,opt,name=extra_shards,json=extraShards,proto3" json:"extra_shards,omitempty"`
+	Down          bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,13 +256,6 @@ func (x *Member) GetDown() bool {
 		return x.Down
 	}
 	return false
-}
-
-func (x *Member) GetExtraShards() int32 {
-	if x != nil {
-		return x.ExtraShards
-	}
-	return 0
 }
 
 type Group struct {
@@ -825,8 +816,6 @@ type Report struct {
 	// It should not be sent a new copy now.
 	DiskFull bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Strained bool `protobuf:"varint,7,opt,name=strained,proto3" json:"strained,omitempty"`
-	// Set once in each load window.
-	Load *Load `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"`
 	// As in Hello.
 	Version       uint64 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	Instant       int64  `protobuf:"varint,10,opt,name=instant,proto3" json:"instant,omitempty"`
@@ -911,13 +900,6 @@ func (x *Report) GetStrained() bool {
 		return x.Strained
 	}
 	return false
-}
-
-func (x *Report) GetLoad() *Load {
-	if x != nil {
-		return x.Load
-	}
-	return nil
 }
 
 func (x *Report) GetVersion() uint64 {
@@ -1104,140 +1086,6 @@ func (x *Copy) GetVoters() []string {
 	return nil
 }
 
-// Load is what a node did in one load window.
-type Load struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of its cores' time that it used.
-	Busy float64 `protobuf:"fixed64,1,opt,name=busy,proto3" json:"busy,omitempty"`
-	// Either region is working off a backlog, so the figures say little about the clients.
-	CatchingUp bool         `protobuf:"varint,2,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	Shards     []*ShardLoad `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The share of the time that its loop was at work.
-	Loop          float64 `protobuf:"fixed64,4,opt,name=loop,proto3" json:"loop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Load) Reset() {
-	*x = Load{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Load) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Load) ProtoMessage() {}
-
-func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Load.ProtoReflect.Descriptor instead.
-func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Load) GetBusy() float64 {
-	if x != nil {
-		return x.Busy
-	}
-	return 0
-}
-
-func (x *Load) GetCatchingUp() bool {
-	if x != nil {
-		return x.CatchingUp
-	}
-	return false
-}
-
-func (x *Load) GetShards() []*ShardLoad {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
-func (x *Load) GetLoop() float64 {
-	if x != nil {
-		return x.Loop
-	}
-	return 0
-}
-
-type ShardLoad struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// In reads a second, or other work that costs as much.
-	Work float64 `protobuf:"fixed64,2,opt,name=work,proto3" json:"work,omitempty"`
-	// On the disk.
-	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardLoad) Reset() {
-	*x = ShardLoad{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardLoad) ProtoMessage() {}
-
-func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
-func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ShardLoad) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetWork() float64 {
-	if x != nil {
-		return x.Work
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
 // Ask asks any node what it remembers.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1249,7 +1097,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1109,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1122,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ask) GetChart() bool {
@@ -1298,7 +1146,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1158,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1171,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tell) GetChart() *Chart {
@@ -1373,7 +1221,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1233,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1246,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1447,7 +1295,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1307,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1320,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Saved) GetNear() *Chart {
@@ -1502,7 +1350,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1362,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1375,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1570,7 +1418,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1430,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1443,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Swap) GetName() string {
@@ -1629,7 +1477,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1489,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1502,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -1685,7 +1533,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1545,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_core_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1558,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counters) GetChartVersion() uint64 {
@@ -1751,7 +1599,7 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x1a.homeport.directory.MemberR\amembers\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.homeport.directory.GroupR\x06groups\x129\n" +
 	"\vcredentials\x18\x04 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x18\n" +
-	"\aremoved\x18\x05 \x03(\tR\aremoved\"\xe5\x01\n" +
+	"\aremoved\x18\x05 \x03(\tR\aremoved\"\xc2\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
@@ -1760,8 +1608,7 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04http\x18\x05 \x01(\tR\x04http\x12,\n" +
 	"\x04duty\x18\x06 \x01(\x0e2\x18.homeport.directory.DutyR\x04duty\x12\x12\n" +
 	"\x04away\x18\a \x01(\bR\x04away\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\x12!\n" +
-	"\fextra_shards\x18\t \x01(\x11R\vextraShards\"e\n" +
+	"\x04down\x18\b \x01(\bR\x04down\"e\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x16\n" +
@@ -1797,7 +1644,7 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\beditions\x18\x05 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vtrust_until\x18\a \x01(\x03R\n" +
-	"trustUntil\"\x81\x03\n" +
+	"trustUntil\"\xd3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -1805,8 +1652,7 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x05 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x1a\n" +
-	"\bstrained\x18\a \x01(\bR\bstrained\x12,\n" +
-	"\x04load\x18\b \x01(\v2\x18.homeport.directory.LoadR\x04load\x12\x18\n" +
+	"\bstrained\x18\a \x01(\bR\bstrained\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
 	" \x01(\x03R\ainstant\"\xac\x01\n" +
@@ -1823,17 +1669,7 @@ const file_internal_core_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
 	"\traft_term\x18\x05 \x01(\x04R\braftTerm\x12\x16\n" +
-	"\x06voters\x18\x06 \x03(\tR\x06voters\"\x86\x01\n" +
-	"\x04Load\x12\x12\n" +
-	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12\x1f\n" +
-	"\vcatching_up\x18\x02 \x01(\bR\n" +
-	"catchingUp\x125\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1d.homeport.directory.ShardLoadR\x06shards\x12\x12\n" +
-	"\x04loop\x18\x04 \x01(\x01R\x04loop\"K\n" +
-	"\tShardLoad\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04work\x18\x02 \x01(\x01R\x04work\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x1b\n" +
+	"\x06voters\x18\x06 \x03(\tR\x06voters\"\x1b\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05chart\x18\x01 \x01(\bR\x05chart\"\x81\x01\n" +
 	"\x04Tell\x12/\n" +
@@ -1887,7 +1723,7 @@ func file_internal_core_directory_directorypb_directory_proto_rawDescGZIP() []by
 }
 
 var file_internal_core_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_core_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*Chart)(nil),                  // 1: homeport.directory.Chart
@@ -1902,52 +1738,48 @@ var file_internal_core_directory_directorypb_directory_proto_goTypes = []any{
 	(*Report)(nil),                 // 10: homeport.directory.Report
 	(*Holdings)(nil),               // 11: homeport.directory.Holdings
 	(*Copy)(nil),                   // 12: homeport.directory.Copy
-	(*Load)(nil),                   // 13: homeport.directory.Load
-	(*ShardLoad)(nil),              // 14: homeport.directory.ShardLoad
-	(*Ask)(nil),                    // 15: homeport.directory.Ask
-	(*Tell)(nil),                   // 16: homeport.directory.Tell
-	(*Exchange)(nil),               // 17: homeport.directory.Exchange
-	(*Saved)(nil),                  // 18: homeport.directory.Saved
-	(*Command)(nil),                // 19: homeport.directory.Command
-	(*Swap)(nil),                   // 20: homeport.directory.Swap
-	(*Document)(nil),               // 21: homeport.directory.Document
-	(*Counters)(nil),               // 22: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 23: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 24: homeport.v1.AuditRecord
+	(*Ask)(nil),                    // 13: homeport.directory.Ask
+	(*Tell)(nil),                   // 14: homeport.directory.Tell
+	(*Exchange)(nil),               // 15: homeport.directory.Exchange
+	(*Saved)(nil),                  // 16: homeport.directory.Saved
+	(*Command)(nil),                // 17: homeport.directory.Command
+	(*Swap)(nil),                   // 18: homeport.directory.Swap
+	(*Document)(nil),               // 19: homeport.directory.Document
+	(*Counters)(nil),               // 20: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 21: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 22: homeport.v1.AuditRecord
 }
 var file_internal_core_directory_directorypb_directory_proto_depIdxs = []int32{
 	2,  // 0: homeport.directory.Chart.members:type_name -> homeport.directory.Member
 	3,  // 1: homeport.directory.Chart.groups:type_name -> homeport.directory.Group
-	23, // 2: homeport.directory.Chart.credentials:type_name -> homeport.v1.Credential
+	21, // 2: homeport.directory.Chart.credentials:type_name -> homeport.v1.Credential
 	0,  // 3: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
 	1,  // 4: homeport.directory.Delta.change:type_name -> homeport.directory.Chart
 	7,  // 5: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
 	8,  // 6: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
 	9,  // 7: homeport.directory.Message.update:type_name -> homeport.directory.Update
 	10, // 8: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	15, // 9: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	16, // 10: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	13, // 9: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	14, // 10: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
 	5,  // 11: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
 	4,  // 12: homeport.directory.Update.near:type_name -> homeport.directory.Delta
 	4,  // 13: homeport.directory.Update.far:type_name -> homeport.directory.Delta
 	5,  // 14: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
 	5,  // 15: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
 	11, // 16: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	13, // 17: homeport.directory.Report.load:type_name -> homeport.directory.Load
-	12, // 18: homeport.directory.Holdings.copies:type_name -> homeport.directory.Copy
-	14, // 19: homeport.directory.Load.shards:type_name -> homeport.directory.ShardLoad
-	1,  // 20: homeport.directory.Tell.chart:type_name -> homeport.directory.Chart
-	4,  // 21: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 22: homeport.directory.Saved.near:type_name -> homeport.directory.Chart
-	1,  // 23: homeport.directory.Saved.far:type_name -> homeport.directory.Chart
-	1,  // 24: homeport.directory.Command.amendment:type_name -> homeport.directory.Chart
-	20, // 25: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	24, // 26: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 17: homeport.directory.Holdings.copies:type_name -> homeport.directory.Copy
+	1,  // 18: homeport.directory.Tell.chart:type_name -> homeport.directory.Chart
+	4,  // 19: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 20: homeport.directory.Saved.near:type_name -> homeport.directory.Chart
+	1,  // 21: homeport.directory.Saved.far:type_name -> homeport.directory.Chart
+	1,  // 22: homeport.directory.Command.amendment:type_name -> homeport.directory.Chart
+	18, // 23: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	22, // 24: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_directory_directorypb_directory_proto_init() }
@@ -1963,15 +1795,15 @@ func file_internal_core_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_directory_directorypb_directory_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_core_directory_directorypb_directory_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_core_directory_directorypb_directory_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_core_directory_directorypb_directory_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
