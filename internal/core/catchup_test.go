@@ -242,13 +242,7 @@ func TestARegionThatWasFrozenPassesItsReadsOnWhileItCan(t *testing.T) {
 
 func TestADeposedRegionThatRefusesReadsIsAvoidedInACut(t *testing.T) {
 	c := newCluster(t)
-	c.create("acme", east)
-	c.kill(east)
-	c.awaitOwner("acme", west)
-	c.must(west, put("acme", "a", "1", ""))
-	c.holdBacklog()
-	c.start(east)
-	c.Run(10 * time.Second)
+	c.returnFromADeath()
 	c.cut()
 	c.Run(5 * time.Second)
 	equal(c, "that the read is refused", c.do(east, get("acme", "a", "")).GetError() != nil, true)

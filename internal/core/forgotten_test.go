@@ -13,6 +13,14 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// twoSitesWithATenantEach has no witness. East is the home of acme, and West of bolt.
+func twoSitesWithATenantEach(t *testing.T) *cluster {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("bolt", west)
+	return c
+}
+
 // epochOfAWrite waits until a region takes a write to the tenant.
 func (c *cluster) epochOfAWrite(region pb.Region, tenant string) (epoch uint64) {
 	c.Helper()
@@ -70,9 +78,7 @@ func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, twoSites)
-			c.create("acme", east)
-			c.create("bolt", west)
+			c := twoSitesWithATenantEach(t)
 			old := disksOfWest(c)
 			forgotten := c.takeOverUnseen()
 			c.restartWith(west, old)
@@ -85,14 +91,12 @@ func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 }
 
 func TestATenantThatArrivesAfterTheRaiseIsRaisedToo(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	c.cutAsTenantsAreGivenUp(west, "bolt")
 	old := c.disks(west)
 	forgotten := c.takeOverUnseen()
 	c.restartWith(west, old)
-	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.holdBacklog()
 	c.start(east)
 	c.epochOfAWrite(east, "acme")
 	c.heal()
@@ -100,9 +104,7 @@ func TestATenantThatArrivesAfterTheRaiseIsRaisedToo(t *testing.T) {
 }
 
 func TestAForgottenTakeoverThatComesBackGivesWay(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	before := c.disks(west)
 	forgotten := c.takeOverUnseen()
 	after := c.disks(west)
@@ -130,9 +132,7 @@ func carriesEntries(topic machine.Topic, body []byte) bool {
 }
 
 func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, carriesEntries)
 	c.restartWestInDoubt()
 	c.Run(5 * time.Second)
@@ -147,9 +147,7 @@ func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) 
 }
 
 func TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	c.restartWestInDoubt()
 	hasDoubt := func(n *node) bool { return n.core.Vitals().Standing.Doubts > 0 }
 	equal(c, "that West counts a doubt", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasDoubt) }), true)
@@ -166,9 +164,7 @@ func TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover(t *testing.T) {
 }
 
 func TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, func(topic machine.Topic, body []byte) bool {
 		var e leasepb.Envelope
 		tellsOfDoubt := topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
@@ -183,9 +179,7 @@ func TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved(t *testing.T) {
 }
 
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	forgotten := c.takeOverUnseen()
 	c.kill(west)
 	c.start(east)
@@ -199,9 +193,7 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
 
 // East never waits, so it owes no doubt. West must not take East's lease to show that there was no takeover.
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	c.sever()
 	forgotten := c.takeOverFromFrozen(west, nil)
 	c.kill(west)
@@ -216,9 +208,7 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze(t *testing
 
 // Neither region is waiting when they meet, so only the vouches can call for the doubt.
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	old := c.disks(west)
 	forgotten := c.takeOverUnseen()
 	c.sever()
@@ -235,9 +225,7 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
 
 // East has only slept, so it would take West's grant at once, and write below the takeover until the doubt was agreed.
 func TestARegionThatOwesADoubtGrantsNothing(t *testing.T) {
-	c := newCluster(t, twoSites)
-	c.create("acme", east)
-	c.create("bolt", west)
+	c := twoSitesWithATenantEach(t)
 	old := c.disks(west)
 	c.sever()
 	forgotten := c.takeOverFromFrozen(west, nil)
