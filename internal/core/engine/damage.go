@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
 )
 
 // ErrDamaged marks an error that says that bytes which were written to a file cannot be read back: they fail their
@@ -30,6 +33,8 @@ type Damage struct {
 	// Key has a value that is damaged. It is nil if the damage is to the index, which only Replace can mend.
 	Key      []byte
 	Checksum Checksum
+	// PageEnd is the key from which an iterator can go on past damage to the index. It is nil if none can.
+	PageEnd []byte
 	// Remains are the bytes that failed the checksum, if the disk returned any. Space.Damage leaves them out.
 	Remains []byte
 	File    string
@@ -38,6 +43,19 @@ type Damage struct {
 
 func (d *Damage) Error() string   { return fmt.Sprintf("%v: %s: %v", ErrDamaged, d.File, d.Cause) }
 func (d *Damage) Unwrap() []error { return []error{ErrDamaged, d.Cause} }
+
+// Lasting reports whether the bytes are wrong or gone. Otherwise the disk has refused the read, and may yet return them.
+func (d *Damage) Lasting() bool { return !refused(d.Cause) }
+
+func refused(err error) bool {
+	switch e := err.(type) { //nolint:errorlint // this is the walk through the tree
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(e.Unwrap(), refused)
+	case interface{ Unwrap() error }:
+		return refused(e.Unwrap())
+	}
+	return !slices.ContainsFunc([]error{ErrChecksum, io.EOF, fs.ErrNotExist}, func(gone error) bool { return errors.Is(err, gone) })
+}
 
 // DamagedValue returns the damage that an error tells of, if that is to one value, and otherwise nil.
 func DamagedValue(err error) *Damage {

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -61,6 +62,44 @@ func ScanPastDamage(r Reader, start, end []byte, visit func(key, value []byte, d
 		}
 		start = append(slices.Clip(damage.Key), 0)
 	}
+}
+
+// ScanSaved is Scan for the keys of a checkpoint alone.
+func ScanSaved(from engine.Reader, start, end []byte, visit func(key, value []byte) bool) error {
+	saved, err := from.Iterate(engine.Range{Start: start, End: end})
+	if err != nil {
+		return err
+	}
+	return errors.Join(moment{}.merge(saved, start, end, visit), saved.Close())
+}
+
+// Omitting reads some damaged values as if their keys were missing.
+type Omitting struct {
+	Reader
+	Omits func(*engine.Damage) bool
+}
+
+// Get implements Reader, as does Scan.
+func (o Omitting) Get(key []byte) ([]byte, error) {
+	value, err := o.Reader.Get(key)
+	if d := engine.DamagedValue(err); d != nil && o.Omits(d) {
+		return nil, nil
+	}
+	return value, err
+}
+
+func (o Omitting) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	var met error
+	err := ScanPastDamage(o.Reader, start, end, func(key, value []byte, d *engine.Damage) bool {
+		if d == nil {
+			return visit(key, value)
+		}
+		if !o.Omits(d) {
+			met = d
+		}
+		return met == nil
+	})
+	return cmp.Or(err, met)
 }
 
 // Remains reads what is left of a damaged value in its place, unchecked. It is only for finding what to check.

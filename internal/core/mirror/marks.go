@@ -29,6 +29,8 @@ type marks struct {
 	returning bool
 	// drainBegan is since when lag has been long though the other region answers, or zero.
 	drainBegan machine.Instant
+	// seederHeard is when a twin that could re-seed the shard last looked for its leader here.
+	seederHeard machine.Instant
 }
 
 func (k *marks) receive(m mark) { k.received.add(m, k.shard.Account().Inbox) }

@@ -164,9 +164,15 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 	mr := p.mirror
 	var referrals []*mirrorpb.Referral
 	for _, h := range hellos {
+		if h.Account.GetRegion() != mr.region.Other() || h.Account.Outbox == nil || h.Account.Inbox == nil {
+			continue
+		}
+		if k := mr.copies[h.Shard]; k != nil && h.Account.CanReseed(k.shard.Account()) {
+			k.seederHeard = mr.m.Now()
+		}
 		if r := mr.refer(h.Shard); r != nil {
 			referrals = append(referrals, r)
-		} else if s := mr.stream(h.Shard); s != nil && h.Account.GetRegion() == mr.region.Other() && h.Account.Outbox != nil && h.Account.Inbox != nil {
+		} else if s := mr.stream(h.Shard); s != nil {
 			s.hearHello(p, h, sent)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/admission"
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -33,6 +34,12 @@ type seeding struct {
 	snapshot *shard.Snapshot
 	reading  bool
 	asked    machine.Instant
+}
+
+// CanReseed implements replica.Config.CanReseed. A twin that exchanges entries with the shard lacks none that are trimmed.
+func (mr *Mirror) CanReseed(id replica.GroupID) bool {
+	k := mr.copies[uint32(id)]
+	return mr.Linked(uint32(id)) || k != nil && k.seederHeard != 0 && mr.m.Now().Sub(k.seederHeard) < lostAfter
 }
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.
@@ -93,8 +100,8 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 	}
 	var salvage *shardpb.Salvage
 	var ok bool
-	undoLost := s.shard.UndoLost()
-	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, undoLost) }, func() {
+	lost := s.shard.WrittenOff()
+	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost) }, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
 			return

@@ -43,7 +43,7 @@ func (a *Account) MayTakeOver() bool {
 
 // AwaitsSeed reports whether only the twin's snapshot, or else an operator, can make it sound again.
 func (a *Account) AwaitsSeed() bool {
-	return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() && !a.halfUndone()
+	return a.Phase >= Phase_PHASE_SURRENDERED && !a.MayTakeOver() && !a.halfUndone() && !a.Damaged
 }
 
 // halfUndone reports whether the records still show some writes that the outbox calls stranded. If the undo
@@ -54,7 +54,10 @@ func (a *Account) halfUndone() bool {
 }
 
 // unfit reports whether the records are of no use to either region.
-func (a *Account) unfit() bool { return a.Hollow || a.halfUndone() }
+func (a *Account) unfit() bool { return a.Hollow || a.Damaged || a.halfUndone() }
+
+// CanReseed reports whether the shard could replace its twin, and lose nothing that the twin's logs cannot hand over.
+func (a *Account) CanReseed(twin *Account) bool { return !a.unfit() && !twin.trimmedPast(a) }
 
 // SalvagedBy reports whether the ruler has every entry that this shard still holds, in a log or filed
 // as stranded. Only then may the ruler's snapshot replace the shard.

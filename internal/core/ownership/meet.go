@@ -54,7 +54,7 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	return CarryOn
 }
 
-// MeetWithoutUndo is Meet for a shard that has lost what would undo some of its writes. It gives up a rejoin only
+// MeetWithoutUndo is Meet for a shard that has lost some of its writes, or what would undo them. It gives up a rejoin only
 // for a ruler that is ready to re-seed it.
 func (a *Account) MeetWithoutUndo(b *Account, fresh bool) Verdict {
 	if a.Phase == Phase_PHASE_UNDOING && b.Term >= a.Term && b.CutOpen() && b.Writable() {

@@ -377,8 +377,10 @@ type Account struct {
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its keys were put together from damaged replicas, and are of use only to hand over what the twin lacks.
+	Damaged       bool `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -523,6 +525,13 @@ func (x *Account) GetIrreversibleAt() uint64 {
 	return 0
 }
 
+func (x *Account) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 var File_internal_core_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_ownership_ownership_proto_rawDesc = "" +
@@ -551,7 +560,7 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xa7\x04\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xc1\x04\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -571,7 +580,8 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"salvagedAt\x12$\n" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
 	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
-	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt*j\n" +
+	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
+	"\adamaged\x18) \x01(\bR\adamaged*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +

@@ -117,7 +117,7 @@ func (j *applyJob) run() {
 	j.began = m.Now()
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
-		Heeded: j.applied.Heeded,
+		Heeded: j.applied.Heeded, Marker: j.applied.Marker,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -132,12 +132,14 @@ func (j *applyJob) run() {
 // take counts a Raft entry as applied, and yields what it holds for the state machine.
 func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
-	if roster := rosterIn(e); roster != nil {
+	if nonce := nonceIn(e, kindMarker); j.meetsMarker(position{e.GetTerm(), e.GetIndex()}, nonce != 0) {
+		return !j.diverged && yield(Entry{Reassembled: nonce})
+	} else if roster := rosterIn(e); roster != nil {
 		j.applied.Roster = roster
 	} else if restart := restartIn(e); restart != nil {
 		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
 		return yield(Entry{Restart: restart})
-	} else if nonce := branchIn(e); nonce != 0 {
+	} else if nonce := nonceIn(e, kindBranch); nonce != 0 {
 		return yield(Entry{Branch: nonce})
 	} else if v := voidIn(e); v != nil {
 		return j.pass(v)

@@ -1,6 +1,11 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
 
 var errAbandoned = errors.New("the group has left its history behind")
 
@@ -77,14 +82,20 @@ func (g *Group) hasWholeLog() bool {
 // startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a snapshot.
 func (g *Group) startOver() {
 	g.logger().Warn("no other replica can send a snapshot; applying the whole log")
+	g.replaceKeys(nil, g.applied)
+}
+
+// replaceKeys puts other keys in the replica's place, or none, and applies the log from the entry after theirs.
+func (g *Group) replaceKeys(with engine.Builder, applied *replicapb.Applied) {
 	g.abortIncoming()
 	g.stopRaft()
 	g.installing = true
 	g.publish()
 	g.whenIdle(func() {
-		g.occupy(g.host.m.Go, func() error { return g.keys.Replace(nil) }, func(err error) {
-			g.host.must(err, "deleting abandoned keys")
-			g.installing, g.log.head.Abandoned, g.holding = false, false, holding{spoiled: true}
+		g.occupy(g.host.m.Go, func() error { return g.keys.Replace(with) }, func(err error) {
+			g.host.must(err, "replacing a replica's keys")
+			g.installing, g.log.head.Abandoned, g.holding, g.reassembly = false, false, holding{spoiled: true, shown: g.shown}, nil
+			g.applied, g.sealed.applied, g.saved = applied, applied, applied.Index
 			g.log.saveHead()
 			g.host.syncer.request()
 			g.host.turnSoon()

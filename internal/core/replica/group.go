@@ -52,6 +52,9 @@ type Group struct {
 	repair     repair
 	gapSearch  gapSearch
 
+	troubledSince ticks
+	reassembly    *reassembly
+
 	currency
 	comparison
 	intact     bool // the watermark proved, as it opened, that it had forgotten nothing

@@ -53,7 +53,9 @@ func (g *Group) hold(cause error) {
 }
 
 // serving reports whether damage leaves the replica fit to answer and to lead.
-func (g *Group) serving() bool { return g.held == nil && !g.spoiled && g.applied.Index >= g.shown }
+func (g *Group) serving() bool {
+	return g.held == nil && !g.spoiled && g.applied.Index >= g.shown && g.applied.Marker == nil
+}
 
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.
 func (g *Group) wantsSnapshot() bool { return g.held != nil && g.repair.source != "" }

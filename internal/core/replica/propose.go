@@ -28,6 +28,7 @@ const (
 	kindRestart   = 2 // flagWhole and flagLossy, and the nonce
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
+	kindMarker    = 9 // a nonce; see reassemble.go
 )
 
 // Propose appends a copy of some data, given in parts, to the group's log. An error means that it did not. The state
@@ -104,8 +105,8 @@ func (g *Group) proposeBranch() {
 	}
 }
 
-func branchIn(e *raftpb.Entry) (nonce uint64) {
-	if data := e.GetData(); len(data) == 9 && data[0] == kindBranch {
+func nonceIn(e *raftpb.Entry, kind byte) (nonce uint64) {
+	if data := e.GetData(); len(data) == 9 && data[0] == kind {
 		return binary.BigEndian.Uint64(data[1:])
 	}
 	return 0

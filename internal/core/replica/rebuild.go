@@ -25,7 +25,9 @@ func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
 		if rebuild == nil || g.id == DirectoryGroup || len(damage) == 0 {
 			return make([][]byte, len(damage))
 		}
-		return rebuild(g.id, g.keys, damage, proposals)
+		values := rebuild(g.id, g.keys, damage, proposals)
+		g.savedKeys().FindUnindexed(damage, values)
+		return values
 	}
 }
 

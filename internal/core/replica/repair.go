@@ -27,7 +27,8 @@ import (
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
 //
 // A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
-// write that needs it is refused, or if it is in the log already, made void (void.go).
+// write that needs it is refused, or if it is in the log already, made void (void.go). A group in which no
+// replica can go on at all is put together from what each can read, and re-seeded by the other region (reassemble.go).
 
 const (
 	// A request names so many values at most, and stops at so many bytes of them.
@@ -47,7 +48,8 @@ const (
 
 // repair is how far a replica has come with its damage.
 type repair struct {
-	damaged int // values, and one for the index
+	damaged      int // values, and one for the index
+	indexDamaged bool
 	// lost has the values that every replica within reach was asked for in vain, by key.
 	lost map[string]lostValue
 	// source is a node of this region whose snapshot would get the replica further, as of the last round.
@@ -77,6 +79,7 @@ type repairRound struct {
 	local        []string
 	remote       []machine.Peer
 	replies      map[string]*replicapb.RepairReply // from this region
+	saved        *replicapb.Applied                // this replica's last checkpoint, if it is in trouble and can read which that is
 	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
 	searching bool
 }
@@ -111,7 +114,7 @@ func (g *Group) tendRepair() {
 	if g.erasing || g.installing {
 		return
 	}
-	if g.spoiled && !g.rewinding {
+	if g.noteTrouble(); g.spoiled && !g.rewinding {
 		g.rewind()
 	}
 	if g.excused() {
@@ -292,12 +295,11 @@ func (round *repairRound) search() {
 func (round *repairRound) save() {
 	g := round.group
 	var left []*engine.Damage
-	var stored *replicapb.Applied
-	unread := g.unread()
+	troubled := g.troubledSince != 0 || g.unread()
 	g.host.offLoop(func() error {
 		defer func() {
-			if unread {
-				stored, _ = readApplied(g.id, g.host.store.Engine().Space(g.id.space())) // the disk may have recovered
+			if troubled {
+				round.saved = savedIn(g.id, g.savedKeys()) // the disk may have recovered
 			}
 			left = g.keys.Damage()
 		}()
@@ -307,8 +309,8 @@ func (round *repairRound) save() {
 		case err != nil && !noRoom(err) && !isDamage(err):
 			g.host.must(err, "repairing a replica")
 		case g.erasing || g.installing:
-		case stored != nil && g.unread() && !g.spoiled:
-			g.reopen(stored)
+		case round.saved != nil && g.unread() && !g.spoiled:
+			g.reopen(round.saved)
 		case g.abandoned():
 			round.finish(nil)
 		default:
@@ -342,10 +344,10 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		}
 	}
 	r.lost, r.damaged, r.pause = lost, len(left), min(2*r.pause+1, longestRepairPause)
-	if repaired > 0 {
+	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)
-		r.pause, r.stuckSince = 0, 0
+		r.pause, r.stuckSince, g.troubledSince = 0, 0, 0
 	} else if r.stuckSince == 0 {
 		r.stuckSince = h.now
 	}
@@ -354,10 +356,12 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		return
 	}
 	round.proposeVoid()
-	if r.source = round.chooseSource(g.stateless || len(left) > 0 && left[0].Key == nil); r.source != "" && g.held == nil {
+	if r.source = round.chooseSource(g.stateless || r.indexDamaged); r.source != "" && g.held == nil {
 		g.hold(left[0])
 	} else if r.source == "" && g.hasWholeLog() {
 		g.startOver()
+	} else if r.source == "" && round.allStuck() {
+		round.reassemble(left)
 	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
 		h.save(g) // the value may have been overwritten since the last checkpoint
 	}
@@ -396,7 +400,13 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 		g.answerSearch(request, answer)
 		return
 	}
-	reply := &replicapb.RepairReply{AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless}
+	if request.Piece != nil {
+		g.answerPiece(request.Piece, answer)
+		return
+	}
+	reply := &replicapb.RepairReply{
+		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless, Held: g.held != nil, Stuck: g.stuck(), Abandoned: g.abandoned(),
+	}
 	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
 		g.promise(position{request.VoidTerm, request.VoidIndex})
 		reply.Voidable, reply.Life = request.Voidable, h.m.Self().Life
@@ -408,6 +418,9 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 				value = g.remains(w.Key, checksumOf(w))
 			}
 			reply.Values = append(reply.Values, value)
+		}
+		if reply.Stuck {
+			reply.Saved = savedIn(g.id, g.savedKeys())
 		}
 		known := g.keys.Damage()
 		reply.Damaged, reply.IndexDamaged = len(known) > 0, reply.IndexDamaged || len(known) > 0 && known[0].Key == nil

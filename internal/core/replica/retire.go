@@ -106,6 +106,9 @@ func (s *logStore) retire(through uint32) {
 // needsOldEntries reports whether damage has stopped a checkpoint, and the replica has yet to read back the entries that
 // it was to save. Once it has, they can be carried forward.
 func (g *Group) needsOldEntries(through uint32) bool {
+	if g.reassembly != nil {
+		return true // it may go on from another replica's checkpoint, which is older
+	}
 	return !g.erasing && !g.installing && g.log.lastIn(through) > g.saved && g.log.firstRecent() > g.saved+1 && (g.held == nil || g.spoiled)
 }
 

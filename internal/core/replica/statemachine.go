@@ -54,7 +54,7 @@ type StateMachine interface {
 	Close()
 }
 
-// Entry is a committed entry: a proposal's data, a Restart or a Branch. Data is part of a larger
+// Entry is a committed entry: a proposal's data, a Restart, a Branch or a Reassembled. Data is part of a larger
 // buffer, so copy what is to be kept for long.
 type Entry struct {
 	Data    []byte
@@ -63,6 +63,8 @@ type Entry struct {
 	// Branch or a Restart where they part, before any proposal. So a shard can give their entries
 	// different names, even if lost disks let one history take the other's place.
 	Branch uint64
+	// Reassembled is a random number, not zero. It says that the state, which has Holes, has had all the entries that it can. See reassemble.go.
+	Reassembled uint64
 }
 
 // Restart is a new leader's first entry in a group that formed from nothing, or in which more than

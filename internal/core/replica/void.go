@@ -67,11 +67,11 @@ func (j *applyJob) skips(p proposalID) bool {
 	return i >= 0
 }
 
-var errDiverged = errors.New("it has applied a proposal that the group has made void")
+var errDiverged = errors.New("its state is not the group's: it has applied a proposal that was made void, or one of the two was reassembled")
 
 // pass takes the void's own entry.
 func (j *applyJob) pass(v *void) bool {
-	if j.diverged = !slices.Contains(j.applied.Heeded, v.index); !j.diverged {
+	if j.diverged = !slices.Contains(j.applied.Heeded, v.index) && j.applied.Marker == nil; !j.diverged {
 		j.applied.Heeded = slices.DeleteFunc(slices.Clone(j.applied.Heeded), func(index uint64) bool { return index == v.index })
 	}
 	return !j.diverged

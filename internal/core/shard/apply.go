@@ -55,7 +55,10 @@ func (s *Shard) change(b keyspace.Batch) *change {
 func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.change(b)
 	for e := range entries {
+		end := c.account.Outbox.End
 		switch {
+		case e.Reassembled != 0:
+			c.endReplay(e.Reassembled)
 		case e.Restart != nil:
 			c.restart(*e.Restart)
 		case e.Branch != 0:
@@ -64,7 +67,10 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 			c.command(e.Data)
 		}
 		c.interrupted = c.interrupted || !c.account.Readable()
-		if c.announceRestart(); c.err != nil {
+		if c.announceRestart(); c.holes != nil {
+			c.replayed(end)
+		}
+		if c.err != nil {
 			return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 		}
 	}
@@ -140,6 +146,9 @@ func (c *change) execute(command *shardpb.Command) Result {
 	case *shardpb.Command_Move:
 		return c.move(body.Move)
 	case *shardpb.Command_Resolve:
+		if c.holes != nil {
+			c.guess() // it judges conflicts by records that may lie in holes
+		}
 		return c.resolve(body.Resolve)
 	case *shardpb.Command_Salvage:
 		return c.salvage(body.Salvage)

@@ -53,16 +53,15 @@ func (w *waiting) count(u waitingUndo, sign int) {
 }
 
 // overwritten returns the stored records that the operations would replace, with nil for those that do not exist.
-func (c *change) overwritten(tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) (_ [][]byte, anyLost bool, _ *pb.Error) {
+func (c *change) overwritten(tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		stored, isLost := c.replaced(c.record(tenant, op.Key), i, lost)
-		records[i], anyLost = stored, anyLost || isLost
+		records[i] = c.replaced(c.record(tenant, op.Key), i, lost)
 		if size += packing.Size(parseRecord(records[i]).packed); size > limits.OverwrittenBytes {
-			return nil, false, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
+			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
-	return records, anyLost, nil
+	return records, nil
 }
 
 // MayRead returns the most bytes of records that applying a write can read.

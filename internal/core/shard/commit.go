@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/packing"
@@ -34,7 +36,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, anyLost, e := c.overwritten(r.Tenant, r.Ops, lost)
+	before, e := c.overwritten(r.Tenant, r.Ops, lost)
 	if e != nil {
 		return refused(e)
 	}
@@ -48,13 +50,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 	if e != nil {
 		return refused(e)
 	}
-	if anyLost {
-		before = nil
-	}
 	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
-	if anyLost { // If a takeover strands it, the shard is re-seeded.
-		c.account.IrreversibleAt, c.restated = offset, true
-	}
 	t = c.tenants.current(r.Tenant)
 	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
@@ -62,6 +58,11 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 	r := parseRecord(stored)
 	switch {
+	case !op.IfAbsent && op.IfMatch == "":
+	case isStandIn(stored) && c.holes != nil:
+		c.guess()
+	case isStandIn(stored):
+		return damagedRecord(op.Key)
 	case op.IfAbsent && stored != nil:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q already exists", op.Key)
 	case op.IfMatch != "" && stored == nil:
@@ -81,6 +82,9 @@ func (c *change) write(e *shardpb.Entry, overwritten [][]byte, added size) (offs
 	c.supersedeRepeats(e)
 	c.attachDictionaries(e)
 	undo.offset = c.append(e)
+	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
+		undo.before, c.account.IrreversibleAt, c.restated = nil, undo.offset, true
+	}
 	c.keepUndo(undo)
 	return undo.offset
 }

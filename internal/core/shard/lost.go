@@ -3,8 +3,8 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/packing"
@@ -87,12 +87,28 @@ func (s *Shard) Describe(d *engine.Damage) string {
 }
 
 // standIn is what a lost record counts as, in its tenant's size. Only the leader judges that, so that all replicas count alike.
-func standIn(l *shardpb.LostRecord) []byte {
-	return record{packed: bytes.Repeat([]byte("0"), int(max(l.DocumentBytes, 1)))}.appendTo(nil)
+// A re-seed stores it in the lost record's place, so that the other region does not say that the record is missing.
+func standIn(documentBytes uint32) []byte {
+	return record{packed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
 }
 
-// replaced returns the record that a commit's operation replaces, or the stand-in if that is one which the leader found lost.
-func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) (stored []byte, isLost bool) {
+// isStandIn goes by the origin, which every real record has.
+func isStandIn(stored []byte) bool { return len(stored) > 0 && stored[0] == 0 }
+
+var errStandIn = errors.New("it was lost before the other region sent the shard")
+
+// shown parses a record for a client, and fails the read if that is a stand-in.
+func (r *reading) shown(key, stored []byte) record {
+	if isStandIn(stored) {
+		r.check(&engine.Damage{Key: bytes.Clone(key), Cause: errStandIn})
+	}
+	return parseRecord(stored)
+}
+
+func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
+
+// replaced returns the record that a commit's operation replaces, or a stand-in if that is lost.
+func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) []byte {
 	for _, l := range lost {
 		if int(l.Op) != op {
 			continue
@@ -103,34 +119,55 @@ func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) (store
 			sum = d.Checksum
 		}
 		if sum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
-			return standIn(l), true
+			return standIn(l.DocumentBytes)
 		}
 	}
-	return c.get(key), false
+	if stored := c.get(key); !c.inHole(key, stored) {
+		return stored
+	}
+	return standIn(0)
 }
 
-// OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link
-// then, and the records can get there only in a snapshot. That would stop at a lost record, so this waits until there is none.
-func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
+// LostValues are some that are no longer worth waiting for, by key. Each has the length of its document, if it is a record and that is known.
+type LostValues map[string]uint32
+
+func (l LostValues) has(d *engine.Damage) bool {
+	_, found := l[string(d.Key)]
+	return found && d.Lasting()
+}
+
+// WrittenOff returns the values that a re-seed goes on without.
+func (s *Shard) WrittenOff() LostValues {
+	lost := LostValues{}
 	for _, d := range s.group.LostValues() {
-		switch _, writtenOff := s.group.LostValue(d.Key); {
-		case bytes.HasPrefix(d.Key, s.keys.log(s.region)):
-			lost = lost || writtenOff && offsetOf(d.Key) > delivered
-		case !bytes.HasPrefix(d.Key, s.keys.undos()):
-			return false
+		if _, writtenOff := s.group.LostValue(d.Key); writtenOff && d.Lasting() {
+			lost[string(d.Key)] = documentBytes(s.group.LostStart(d.Key), d.Checksum.Size)
 		}
 	}
 	return lost
 }
 
-// UndoLost reports whether a run of the undo has been written off, or a run of the outbox that the other region has and that
-// an undo may refer to. A stranded entry that is lost does not count: a re-seed would delete the records that it wrote.
+// OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link
+// then, and the records can get there only in a snapshot. So this waits until nothing else would hold the snapshot up.
+func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
+	writtenOff := s.WrittenOff()
+	for _, d := range s.group.LostValues() {
+		if !writtenOff.has(d) || !s.keys.dispensable(d.Key) {
+			return false
+		}
+		lost = lost || bytes.HasPrefix(d.Key, s.keys.log(s.region)) && offsetOf(d.Key) > delivered
+	}
+	return lost
+}
+
+// UndoLost reports whether a run of the outbox or of the undo has been written off, so that a rejoin may never end.
 func (s *Shard) UndoLost() bool {
-	return slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
-		_, writtenOff := s.group.LostValue(d.Key)
-		referred := bytes.HasPrefix(d.Key, s.keys.log(s.region)) && offsetOf(d.Key) <= s.Account().Cut
-		return writtenOff && (referred || bytes.HasPrefix(d.Key, s.keys.undos()))
-	})
+	for key := range s.WrittenOff() {
+		if bytes.HasPrefix([]byte(key), s.keys.log(s.region)) || bytes.HasPrefix([]byte(key), s.keys.undos()) {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.

@@ -197,7 +197,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	}
 	// A record that is older than the row has not changed since, so it is right for the row's
 	// prefix. One that is newer is right for its own.
-	rec := parseRecord(stored)
+	rec := r.shown(r.key, stored)
 	if rec.seq > shown.seq {
 		shown = &row{epoch: rec.epoch, seq: rec.seq, lastOrigin: rec.origin, lastOffset: rec.offset}
 	}
@@ -234,11 +234,11 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
 	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
-		rec := parseRecord(value)
-		if !p.take(packing.Size(rec.packed)) {
+		if !p.take(packing.Size(parseRecord(value).packed)) {
 			list.Next = string(key[skip:])
 			return false
 		}
+		rec := r.shown(key, value)
 		list.Items = append(list.Items, &pb.Record{
 			Key: string(key[skip:]), Value: r.document(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
 		})

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"errors"
-
-	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/packing"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -48,7 +45,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 			response, answer = unreadable(now.Account).Response(), Unfit
 		}
 	})
-	if errors.Is(reader.r.err, engine.ErrDamaged) {
+	if isDamage(reader.r.err) {
 		return reader.r.errDamaged().Response(), Damaged
 	}
 	if !ok {
@@ -109,7 +106,7 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 	if !r.view.ready {
 		return false
 	}
-	if read(r); r.err != nil && !errors.Is(r.err, engine.ErrDamaged) { // repair reports damage, and only once
+	if read(r); r.err != nil && !isDamage(r.err) { // repair reports damage, and only once
 		s.m.Log().Error("a read failed", "shard", s.ID, "error", r.err)
 	}
 	return r.err == nil

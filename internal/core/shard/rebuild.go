@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -23,7 +22,7 @@ import (
 // Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
 func Rebuild(id replica.GroupID, store keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
-	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: store, bySize: map[int][]*documentSite{}}
+	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &keyspace.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
 	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
 	for i, d := range damage {
 		values[i], r.sites = bytes.Clone(d.Remains), nil
@@ -48,14 +47,26 @@ type documentSite struct {
 	// tenant and key are empty if the value does not name the record.
 	tenant, key string
 	packed      []byte // part of the value
-	// nearest is the sound document that differs from it in the fewest bits.
-	nearest  []byte
+	// nearest are the few other documents that differ from it in the fewest bits, nearest first. They may be damaged too.
+	nearest []candidate
+}
+
+type candidate struct {
+	site     *documentSite
+	packed   []byte
 	distance int
 }
 
+const (
+	// A site may be offered its document with the damage of either other replica, and whole.
+	candidatesASite = 3
+	// mostCombined bounds the tries at 1,024, each of which has one chance in four billion of passing the checksum by accident.
+	mostCombined = 10
+)
+
 type rebuilding struct {
 	keys
-	store  keyspace.Reader
+	store  keyspace.Reader // A damaged run may have other documents whole, so this gives remains too.
 	sites  []*documentSite // of the value that is being taken apart
 	bySize map[int][]*documentSite
 }
@@ -74,14 +85,19 @@ func (r *rebuilding) findSites(key, value []byte) {
 	case table(portable[0]) == tableLedger:
 		if item := (&shardpb.Item{}); item.UnmarshalVTUnsafe(value) == nil {
 			r.addEntry(item.Write)
+			r.offerAt(item.Offset)
 		}
 	case isRun(portable):
-		for _, item := range parseRun(offsetOf(key), value).items {
-			if undo := (&shardpb.Undo{}); table(portable[0]) == tableUndo && undo.UnmarshalVTUnsafe(item) == nil {
-				r.addUndo(undo)
+		in := parseRun(offsetOf(key), value)
+		for _, item := range in.items {
+			if table(portable[0]) == tableUndo {
+				r.addUndo(looseUndo(item))
 			} else {
 				r.addEntry(looseEntry(item))
 			}
+		}
+		for i := range in.items {
+			r.offerAt(in.first + uint64(i))
 		}
 	}
 }
@@ -91,6 +107,29 @@ func looseEntry(raw []byte) *shardpb.Entry {
 	e := &shardpb.Entry{}
 	_ = e.UnmarshalVTUnsafe(raw) // the checksum judges whatever comes of it
 	return e
+}
+
+func looseUndo(raw []byte) *shardpb.Undo {
+	undo := &shardpb.Undo{}
+	_ = undo.UnmarshalVTUnsafe(raw) // likewise
+	return undo
+}
+
+// offerAt offers what the logs and the undo have at an offset. A rejoin makes new values of those, so a replica that is
+// further on may have lost a run or an item that no other has yet, while they have every document of it.
+func (r *rebuilding) offerAt(offset uint64) {
+	for _, src := range r.banks() {
+		for _, origin := range []pb.Region{pb.East, pb.West} {
+			r.offerEntry(looseEntry(src.itemAt(&cursor{series: src.log(origin)}, offset)))
+		}
+		r.offerUndo(looseUndo(src.itemAt(&cursor{series: src.undos()}, offset)))
+	}
+}
+
+func (r *rebuilding) offerUndo(undo *shardpb.Undo) {
+	for _, stored := range undo.GetBefore() {
+		r.offer("", "", parseRecord(stored).packed)
+	}
 }
 
 func (r *rebuilding) addRecord(tenant, key string, stored []byte) {
@@ -126,7 +165,7 @@ func (r *rebuilding) add(tenant, key string, packed []byte) bool {
 	if len(packed) == 0 {
 		return false
 	}
-	site := &documentSite{tenant: tenant, key: key, packed: packed, distance: math.MaxInt}
+	site := &documentSite{tenant: tenant, key: key, packed: packed}
 	r.sites, r.bySize[len(packed)] = append(r.sites, site), append(r.bySize[len(packed)], site)
 	return true
 }
@@ -152,6 +191,7 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 
 func (r *rebuilding) offerEntry(e *shardpb.Entry) {
 	r.offerOps(e.Tenant, e.Ops)
+	r.offerUndo(e.Undo)
 	for _, dictionary := range e.Dictionaries {
 		r.offer("", "", dictionary)
 	}
@@ -168,37 +208,50 @@ func (r *rebuilding) offer(tenant, key string, packed []byte) {
 		if site.tenant != "" && (site.tenant != tenant || site.key != key) {
 			continue
 		}
-		distance := 0
-		for i := 0; i < len(packed) && distance < site.distance; i++ {
-			distance += bits.OnesCount8(packed[i] ^ site.packed[i])
+		c := candidate{site: site}
+		for i := range packed {
+			c.distance += bits.OnesCount8(packed[i] ^ site.packed[i])
 		}
-		if distance < site.distance {
-			site.nearest, site.distance = bytes.Clone(packed), distance
+		at, _ := slices.BinarySearchFunc(site.nearest, c, nearer)
+		if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.packed, packed) }) {
+			c.packed = bytes.Clone(packed)
+			site.nearest = slices.Insert(site.nearest, at, c)[:min(len(site.nearest)+1, candidatesASite)]
 		}
 	}
+}
+
+// nearer orders candidates by their share of differing bits. Two versions of a tiny document may differ in a single bit.
+func nearer(a, b candidate) int {
+	return cmp.Compare(a.distance*len(b.site.packed), b.distance*len(a.site.packed))
 }
 
 // restore writes documents into a value's sites until it has a checksum, and reports whether it does.
 //
 // A site may be sound, and have been offered only another version of its record. That is as a rule further from it than a
-// damaged document is from its original, for its size: two versions of a tiny one may differ in a single bit. So those with the
-// smallest share of differing bits go first. Each is also tried alone, for damage that hit many bits.
+// damaged document is from its original, so the nearest are tried in every combination. Each of the others is tried alone,
+// for damage that hit many bits, and then all in turn, for damage that hit many documents.
 func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
-	sites = slices.DeleteFunc(sites, func(s *documentSite) bool { return s.nearest == nil || s.distance == 0 })
-	slices.SortStableFunc(sites, func(a, b *documentSite) int {
-		return cmp.Compare(a.distance*len(b.packed), b.distance*len(a.packed))
+	var all []candidate
+	for _, s := range sites {
+		all = append(all, s.nearest...)
+	}
+	slices.SortStableFunc(all, nearer)
+	var someOf func([]candidate) bool
+	someOf = func(candidates []candidate) bool {
+		for i, c := range candidates {
+			was := bytes.Clone(c.site.packed)
+			if copy(c.site.packed, c.packed); engine.ChecksumOf(value) == sum || someOf(candidates[i+1:]) {
+				return true
+			}
+			copy(c.site.packed, was)
+		}
+		return false
+	}
+	if someOf(all[:min(len(all), mostCombined)]) || slices.ContainsFunc(all, func(c candidate) bool { return someOf([]candidate{c}) }) {
+		return true
+	}
+	return slices.ContainsFunc(all, func(c candidate) bool {
+		copy(c.site.packed, c.site.nearest[0].packed)
+		return engine.ChecksumOf(value) == sum
 	})
-	for _, s := range sites {
-		was := bytes.Clone(s.packed)
-		if copy(s.packed, s.nearest); engine.ChecksumOf(value) == sum {
-			return true
-		}
-		copy(s.packed, was)
-	}
-	for _, s := range sites {
-		if copy(s.packed, s.nearest); engine.ChecksumOf(value) == sum {
-			return true
-		}
-	}
-	return false
 }

@@ -56,3 +56,13 @@ func TestAnotherVersionOfATinyDocumentDoesNotSpoilARebuild(t *testing.T) {
 	later := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", Ops: ops(`{"n":41}`)}}}
 	checkRebuilt(t, l, firstRunKey(l), runOf(&shardpb.Entry{Tenant: "shop", Ops: ops(`{"n":40}`)}), later)
 }
+
+// A rejoin has filed an entry on one replica alone. The others have yet to, so they have only the entry.
+func TestAnItemOfTheLedgerIsRebuiltFromItsEntry(t *testing.T) {
+	l := startLone(t, pb.East, loneMemoryBytes)
+	write := &shardpb.Entry{Tenant: "shop", Ops: []*pb.Op{{Key: "a", Value: []byte("a sound document")}}}
+	b := l.group.Store().Batch()
+	b.Set(firstRunKey(l), runOf(write))
+	b.Commit()
+	checkRebuilt(t, l, l.keys.item([]byte("name")), codec.Encode(&shardpb.Item{Write: write, Origin: pb.East, Offset: 1}))
+}

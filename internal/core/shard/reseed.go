@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -19,11 +21,12 @@ const pieceBytes = 256 << 10
 
 func (c *change) beginReseed(ruler *ownership.Account) {
 	a := c.account
+	c.renameGuesses(ruler)
 	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
 	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
 	}
-	if a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
+	if a.Damaged || a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
 	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
@@ -37,31 +40,61 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 // Say East undoes a delete for West's takeover, takes over in turn, puts that record, and is then re-seeded.
 // As one branch, a retry of the delete in West would pass for what the put builds on, and a replay would undo it.
 //
-// If undoLost is set, a write whose undo is damaged goes without it, as does one whose undo was dropped.
-func (s *Shard) ReadSalvage(origin pb.Region, first uint64, undoLost bool) (*shardpb.Salvage, bool) {
+// A write whose undo is lost goes without it, as does one whose undo was dropped.
+func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		log, undos := r.view.Log(origin), r.undoReader(s.region)
+		r.from = keyspace.Omitting{Reader: r.from, Omits: lost.has}
+		log := r.view.Log(origin)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		by, through := log.StrandedBy(first)
 		previousBy, _ := log.StrandedBy(first - 1)
 		salvage.StrandedBy, salvage.FollowsInForce = uint64(by), previousBy == 0
-		for i, raw := range r.entries(origin, first, through, UndoStepEntries, pieceBytes) {
+
+		entries := r.entries(origin, first, through, UndoStepEntries, pieceBytes)
+		if len(entries) == 0 && r.err == nil && first > log.Trimmed && (r.view.Damaged || len(lost) > 0) {
+			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1)), true
+		}
+		undos := r.undoReader(s.region)
+		for i, raw := range entries {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
-			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE {
-				sound := r.err == nil
-				if e.Undo = undos.undoOf(p.Offset, e, p.Offset); undoLost && sound && engine.DamagedValue(r.err) != nil {
-					e.Undo, r.err = nil, nil
-				}
+			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE && !salvage.Incomplete {
+				e.Undo = undos.undoOf(p.Offset, e, p.Offset)
 			}
 			stamp(e, p)
-			r.loosen(e)
+			if r.loosen(e); r.err != nil && !isDamage(r.err) && r.view.Damaged { // its dictionary lay in a hole
+				e, r.err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
+				stamp(e, p)
+			}
 			if salvage.Entries = append(salvage.Entries, e); salvage.SizeVT() > pieceBytes {
 				return
 			}
 		}
 	})
+}
+
+// lostEntries makes up for the entries that are missing from an offset on, and at most through another. A record names the
+// entry that wrote it, so each gets those of its puts that still stand. One with none is an entry that has no effect.
+func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries [][]byte) {
+	r.runs(r.log(origin), first, func(next run) bool {
+		through = max(first, min(through, next.first-1))
+		return false
+	})
+	writes := map[uint64]*shardpb.Entry{}
+	start, end := r.table(tableRecords)
+	r.scan(start, end, func(key, value []byte) bool {
+		if rec := parseRecord(value); rec.origin == origin && first <= rec.offset && rec.offset <= through {
+			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
+			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq})
+			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.packed)})
+		}
+		return true
+	})
+	for offset := first; offset <= through; offset++ {
+		entries = append(entries, codec.Encode(cmp.Or(writes[offset], &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})))
+	}
+	return entries
 }
 
 // salvage files the deposed shard's entries, each once however often it is sent.
@@ -89,6 +122,10 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 			news = true
 		}
 		follows = p.Incarnation
+	}
+	if t := c.takeover(a.Term); s.Incomplete && news && t != nil && t.Loss == nil {
+		t.Loss = &pb.LossWindow{Log: pb.LogName(s.Origin, c.shard.ID), AfterOffset: s.First - 1}
+		c.noteReseedLoss(t.Loss)
 	}
 	// The ledger has changed by no entry of this log. Without a mark, neither disks from before nor a
 	// cut below this point would show that the regions differ.

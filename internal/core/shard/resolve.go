@@ -76,7 +76,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		return nil
 	}
 	c.loadOps(item)
-	before, _, e := c.overwritten(w.Tenant, w.Ops, nil)
+	before, e := c.overwritten(w.Tenant, w.Ops, nil)
 	if e != nil {
 		return e
 	}

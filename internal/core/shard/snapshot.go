@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // repairTimeout is how long a snapshot waits for a damaged value. Its pieces are empty meanwhile.
@@ -21,6 +23,7 @@ type Snapshot struct {
 	shard      *Shard
 	keys       keys
 	pieceBytes int
+	lost       LostValues
 
 	mu    sync.Mutex
 	store *keyspace.Snapshot // nil once closed
@@ -37,7 +40,7 @@ func (s *Shard) Snapshot(bytesAPiece int) *Snapshot {
 	first, _ := s.keys.span()
 	return &Snapshot{
 		ID: s.m.Random() | 1, shard: s, keys: s.keys, pieceBytes: cmp.Or(bytesAPiece, pieceBytes),
-		store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: first,
+		store: s.group.Store().Snapshot(), state: s.state.CloneVT(), next: first, lost: s.WrittenOff(),
 	}
 }
 
@@ -60,7 +63,11 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			}
 			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
 				if damage != nil {
-					if value = n.repaired(r, damage); value == nil {
+					if n.lost.has(damage) && n.keys.dispensable(key) {
+						if value = n.doWithout(portable, damage); value == nil {
+							return true
+						}
+					} else if value = n.repaired(r, damage); value == nil {
 						n.next, seed.State = bytes.Clone(key), nil
 						return false
 					}
@@ -71,6 +78,25 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			return true
 		}))
 	})
+}
+
+// dispensable reports whether a shard can work without a value, at no cost beyond that value.
+func (k keys) dispensable(key []byte) bool {
+	return slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger}, func(t table) bool {
+		return bytes.HasPrefix(key, k.start(t, 0))
+	})
+}
+
+// doWithout returns what goes in a lost value's place, or nil. A log arrives as if it had been trimmed past a lost run.
+func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) []byte {
+	switch t := table(portable[0]); t {
+	case tableRecords:
+		return standIn(n.lost[string(d.Key)])
+	case tableEastLog, tableWestLog:
+		log := n.state.Account.Log(pb.East + pb.Region(t-tableEastLog))
+		log.Trimmed = max(log.Trimmed, offsetOf(d.Key))
+	}
+	return nil
 }
 
 // repaired returns a damaged value once the replica has fetched it, and nil until then. The snapshot still shows the

@@ -85,7 +85,10 @@ func (c *change) adopt(ruler *shardpb.State) {
 	c.switchBank()
 	a, state := c.account, c.state
 	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
-	a.Phase, a.Halted, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, state.Snapshot, a.Outbox.End
+	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
+	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
+		c.drop(c.log(origin), 0, a.Log(origin).Trimmed)
+	}
 	c.confirm()
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = ruler.StrandedOpen, ruler.CreationsOpen, ruler.StrandedStates
 	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration

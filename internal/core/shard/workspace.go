@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -26,6 +27,8 @@ type workspace struct {
 	sieve *sieve // of receipts
 	filed *sieve // of namesakes
 
+	holes *replica.Holes // see reassembled.go
+
 	finished *change // between Apply and Applied
 }
 
@@ -34,10 +37,17 @@ func (s *Shard) Load() error {
 	s.work = workspace{state: &shardpb.State{}}
 	c := s.change(keyspace.Batch{})
 	c.from = s.group.Store()
-	if !c.load(c.stateKey(), c.state) {
+	stored := c.load(c.stateKey(), c.state)
+	if !stored {
 		c.state.Account = ownership.NewAccount(s.region)
 	}
+	c.account = c.state.Account
 	c.openBank()
+	holes, err := s.group.Holes()
+	c.check(err)
+	if c.holes = holes; holes != nil && c.err == nil {
+		c.beginReplay(!stored)
+	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := c.state.Account.Log(origin)
 		log.End = c.end(c.log(origin), log.End)

@@ -224,10 +224,12 @@ func (b *Builder) Set(key, value []byte) {
 	b.add(key, b.store(key, value))
 }
 
-// SetDamaged is Set for a value of which only the checksum is left. Reads of it fail until it is repaired.
-// It writes zeros in the value's place, so that it is damaged here just as it is where it came from.
-func (b *Builder) SetDamaged(key []byte, sum engine.Checksum) {
-	at := b.write(b.values, make([]byte, sum.Size))
+// SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is repaired.
+// It writes the remains in the value's place, or zeros, so that it is damaged here just as it was before.
+func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
+	stored := make([]byte, sum.Size)
+	copy(stored, remains)
+	at := b.write(b.values, stored)
 	at.crc = sum.CRC
 	b.damaged[at.segment] = true
 	b.add(key, at.appendTo(nil))

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -47,6 +48,9 @@ func (it *Iterator) open(page int) bool {
 		it.opened++
 		it.base = it.load(it.version.pages[page].base, &it.baseBuffer)
 		it.delta = it.load(it.version.pages[page].delta, &it.deltaBuffer)
+		if d, ok := errors.AsType[*engine.Damage](it.err); ok {
+			d.PageEnd = it.version.span(page).End
+		}
 	}
 	return it.err == nil
 }

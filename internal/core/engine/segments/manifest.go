@@ -119,7 +119,7 @@ func (s *Space) readManifest(path string) (*version, error) {
 	b, err := durable.ReadFile(s.store.fs, path)
 	end := len(b) - checksumBytes
 	if err == nil && (end <= 0 || s.manifestChecksum(b[:end]) != binary.LittleEndian.Uint32(b[end:])) {
-		err = errors.New("it fails its checksum")
+		err = engine.ErrChecksum
 	}
 	if err != nil {
 		return nil, &engine.Damage{File: path, Cause: err}
@@ -152,7 +152,7 @@ func (s *Space) load() (wrong string) {
 		v, first = second, nil
 	}
 	if v == nil {
-		s.damage.index = &engine.Damage{File: paths[0], Cause: errors.New("neither it nor its mirror can be read")}
+		s.damage.index = &engine.Damage{File: paths[0], Cause: fmt.Errorf("neither it nor its mirror can be read: %w", errors.Join(causeOf(firstErr), causeOf(secondErr)))}
 		s.current.Load().unreadable = s.damage.index
 		return ""
 	}
@@ -174,6 +174,11 @@ func (s *Space) load() (wrong string) {
 		return paths[1]
 	}
 	return ""
+}
+
+func causeOf(err error) error {
+	d, _ := errors.AsType[*engine.Damage](err)
+	return d.Cause
 }
 
 // newerThan orders the versions in two manifests. Segments are numbered as they are written, and a change that wrote none only deleted some.

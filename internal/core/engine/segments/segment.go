@@ -95,8 +95,12 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 	if errors.Is(err, engine.ErrChecksum) {
 		remains = slices.Clone(buffer)
 	}
-	if seg.mirrored && readChecked(v.space.mirrorOf(at.segment), at, buffer) == nil {
-		return buffer, nil
+	if seg.mirrored {
+		mirrorErr := readChecked(v.space.mirrorOf(at.segment), at, buffer)
+		if mirrorErr == nil {
+			return buffer, nil
+		}
+		err = fmt.Errorf("%w, and in its mirror %w", err, mirrorErr)
 	}
 	return nil, v.damaged(key, at, remains, err)
 }

@@ -70,7 +70,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Roster is a group's members, by node name.
@@ -154,7 +154,9 @@ type Applied struct {
 	// Marks of the last few lossy Restart entries, oldest first.
 	Lineage []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
-	Heeded        []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
+	Heeded []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
+	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
+	Marker        *Marker `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,66 @@ func (x *Applied) GetHeeded() []uint64 {
 	return nil
 }
 
+func (x *Applied) GetMarker() *Marker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+// Marker is the position of an entry.
+type Marker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marker) Reset() {
+	*x = Marker{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marker) ProtoMessage() {}
+
+func (x *Marker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marker.ProtoReflect.Descriptor instead.
+func (*Marker) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Marker) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Marker) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Head is what a copy's log holds beside its entries.
 type Head struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +317,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +329,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +342,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetTerm() uint64 {
@@ -366,7 +428,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +440,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +453,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Era) GetNumber() uint64 {
@@ -454,7 +516,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +528,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +541,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -650,7 +712,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +724,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +737,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pulse) GetHears() uint64 {
@@ -767,7 +829,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +841,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +854,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -854,7 +916,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +928,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +941,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -905,7 +967,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +979,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +992,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -944,7 +1006,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1018,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1031,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1004,7 +1066,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1078,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1091,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1126,7 +1188,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1200,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1213,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Offer) GetEra() *Era {
@@ -1206,7 +1268,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1280,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1293,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1281,7 +1343,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1355,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1368,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1333,14 +1395,16 @@ type RepairRequest struct {
 	VoidTerm  uint64      `protobuf:"varint,4,opt,name=void_term,json=voidTerm,proto3" json:"void_term,omitempty"`
 	VoidIndex uint64      `protobuf:"varint,5,opt,name=void_index,json=voidIndex,proto3" json:"void_index,omitempty"`
 	// No store had these values, so the receiver is to search its log.
-	Search        bool `protobuf:"varint,6,opt,name=search,proto3" json:"search,omitempty"`
+	Search bool `protobuf:"varint,6,opt,name=search,proto3" json:"search,omitempty"`
+	// In place of all else, a part of the receiver's last checkpoint. See reassemble.go.
+	Piece         *PieceRequest `protobuf:"bytes,7,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1416,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1429,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -1410,6 +1474,138 @@ func (x *RepairRequest) GetSearch() bool {
 	return false
 }
 
+func (x *RepairRequest) GetPiece() *PieceRequest {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+type PieceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The first key from the end on is wanted too.
+	Overrun       bool `protobuf:"varint,3,opt,name=overrun,proto3" json:"overrun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceRequest) Reset() {
+	*x = PieceRequest{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceRequest) ProtoMessage() {}
+
+func (x *PieceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
+func (*PieceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PieceRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *PieceRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *PieceRequest) GetOverrun() bool {
+	if x != nil {
+		return x.Overrun
+	}
+	return false
+}
+
+// Piece is what could be read of a range of keys, from its start.
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Length, key, length, value, and so on.
+	Pairs []byte `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	// Where to go on, unless that was all.
+	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// If set, the keys from here up to next cannot be read.
+	HoleStart     []byte `protobuf:"bytes,3,opt,name=hole_start,json=holeStart,proto3" json:"hole_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Piece) GetPairs() []byte {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *Piece) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Piece) GetHoleStart() []byte {
+	if x != nil {
+		return x.HoleStart
+	}
+	return nil
+}
+
 // ProposalID names a proposal by the index of its entry and its place in that.
 type ProposalID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1421,7 +1617,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1629,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1642,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -1477,7 +1673,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1685,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1698,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -1543,15 +1739,22 @@ type RepairReply struct {
 	Damaged      bool     `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	IndexDamaged bool     `protobuf:"varint,5,opt,name=index_damaged,json=indexDamaged,proto3" json:"index_damaged,omitempty"`
 	// The sender is held on the proposal that was named, has never applied it, and promises to await the void.
-	Voidable      *ProposalID `protobuf:"bytes,6,opt,name=voidable,proto3" json:"voidable,omitempty"`
-	Life          uint64      `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
+	Voidable *ProposalID `protobuf:"bytes,6,opt,name=voidable,proto3" json:"voidable,omitempty"`
+	Life     uint64      `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
+	Held     bool        `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
+	// The sender expects no repair. See reassemble.go.
+	Stuck bool `protobuf:"varint,9,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// Its last checkpoint, if it is stuck or was asked for a piece, and can read which that is.
+	Saved         *Applied `protobuf:"bytes,10,opt,name=saved,proto3" json:"saved,omitempty"`
+	Abandoned     bool     `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Piece         *Piece   `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1766,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1779,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -1628,6 +1831,41 @@ func (x *RepairReply) GetLife() uint64 {
 	return 0
 }
 
+func (x *RepairReply) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *RepairReply) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
+func (x *RepairReply) GetSaved() *Applied {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *RepairReply) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
+func (x *RepairReply) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
 // GapRequest asks another replica of a group for the entries that led up to one which the sender holds.
 type GapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1650,7 +1888,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1900,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1913,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -1757,7 +1995,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2007,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2020,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -1822,7 +2060,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xba\x01\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xec\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
@@ -1830,7 +2068,11 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
 	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
 	"\x06heeded\x18\n" +
-	" \x03(\x04R\x06heeded\"\xaf\x02\n" +
+	" \x03(\x04R\x06heeded\x120\n" +
+	"\x06marker\x18< \x01(\v2\x18.homeport.replica.MarkerR\x06marker\"2\n" +
+	"\x06Marker\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaf\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1927,7 +2169,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aREFUSED\x10\x00\x12\b\n" +
 	"\x04MORE\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02\"\xe5\x01\n" +
+	"\x04DONE\x10\x02\"\x9b\x02\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.homeport.replica.WantedR\x06values\x128\n" +
@@ -1935,7 +2177,17 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tvoid_term\x18\x04 \x01(\x04R\bvoidTerm\x12\x1d\n" +
 	"\n" +
 	"void_index\x18\x05 \x01(\x04R\tvoidIndex\x12\x16\n" +
-	"\x06search\x18\x06 \x01(\bR\x06search\"8\n" +
+	"\x06search\x18\x06 \x01(\bR\x06search\x124\n" +
+	"\x05piece\x18\a \x01(\v2\x1e.homeport.replica.PieceRequestR\x05piece\"P\n" +
+	"\fPieceRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
+	"\aoverrun\x18\x03 \x01(\bR\aoverrun\"P\n" +
+	"\x05Piece\x12\x14\n" +
+	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1d\n" +
+	"\n" +
+	"hole_start\x18\x03 \x01(\fR\tholeStart\"8\n" +
 	"\n" +
 	"ProposalID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -1944,7 +2196,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x03 \x01(\aR\x03crc\x12\x18\n" +
-	"\aremains\x18\x04 \x01(\fR\aremains\"\xed\x01\n" +
+	"\aremains\x18\x04 \x01(\fR\aremains\"\x95\x03\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +
@@ -1952,7 +2204,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12#\n" +
 	"\rindex_damaged\x18\x05 \x01(\bR\findexDamaged\x128\n" +
 	"\bvoidable\x18\x06 \x01(\v2\x1c.homeport.replica.ProposalIDR\bvoidable\x12\x12\n" +
-	"\x04life\x18\a \x01(\x06R\x04life\"\xf6\x01\n" +
+	"\x04life\x18\a \x01(\x06R\x04life\x12\x12\n" +
+	"\x04held\x18\b \x01(\bR\x04held\x12\x14\n" +
+	"\x05stuck\x18\t \x01(\bR\x05stuck\x12/\n" +
+	"\x05saved\x18\n" +
+	" \x01(\v2\x19.homeport.replica.AppliedR\x05saved\x12\x1c\n" +
+	"\tabandoned\x18\v \x01(\bR\tabandoned\x12-\n" +
+	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\"\xf6\x01\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -1986,54 +2244,61 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(Reply_Verdict)(0),    // 0: homeport.replica.Reply.Verdict
 	(*Roster)(nil),        // 1: homeport.replica.Roster
 	(*Applied)(nil),       // 2: homeport.replica.Applied
-	(*Head)(nil),          // 3: homeport.replica.Head
-	(*Era)(nil),           // 4: homeport.replica.Era
-	(*Report)(nil),        // 5: homeport.replica.Report
-	(*Pulse)(nil),         // 6: homeport.replica.Pulse
-	(*Standing)(nil),      // 7: homeport.replica.Standing
-	(*Handicap)(nil),      // 8: homeport.replica.Handicap
-	(*RollCall)(nil),      // 9: homeport.replica.RollCall
-	(*RollAnswer)(nil),    // 10: homeport.replica.RollAnswer
-	(*Transfer)(nil),      // 11: homeport.replica.Transfer
-	(*Offer)(nil),         // 12: homeport.replica.Offer
-	(*Chunk)(nil),         // 13: homeport.replica.Chunk
-	(*Reply)(nil),         // 14: homeport.replica.Reply
-	(*RepairRequest)(nil), // 15: homeport.replica.RepairRequest
-	(*ProposalID)(nil),    // 16: homeport.replica.ProposalID
-	(*Wanted)(nil),        // 17: homeport.replica.Wanted
-	(*RepairReply)(nil),   // 18: homeport.replica.RepairReply
-	(*GapRequest)(nil),    // 19: homeport.replica.GapRequest
-	(*GapReply)(nil),      // 20: homeport.replica.GapReply
+	(*Marker)(nil),        // 3: homeport.replica.Marker
+	(*Head)(nil),          // 4: homeport.replica.Head
+	(*Era)(nil),           // 5: homeport.replica.Era
+	(*Report)(nil),        // 6: homeport.replica.Report
+	(*Pulse)(nil),         // 7: homeport.replica.Pulse
+	(*Standing)(nil),      // 8: homeport.replica.Standing
+	(*Handicap)(nil),      // 9: homeport.replica.Handicap
+	(*RollCall)(nil),      // 10: homeport.replica.RollCall
+	(*RollAnswer)(nil),    // 11: homeport.replica.RollAnswer
+	(*Transfer)(nil),      // 12: homeport.replica.Transfer
+	(*Offer)(nil),         // 13: homeport.replica.Offer
+	(*Chunk)(nil),         // 14: homeport.replica.Chunk
+	(*Reply)(nil),         // 15: homeport.replica.Reply
+	(*RepairRequest)(nil), // 16: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),  // 17: homeport.replica.PieceRequest
+	(*Piece)(nil),         // 18: homeport.replica.Piece
+	(*ProposalID)(nil),    // 19: homeport.replica.ProposalID
+	(*Wanted)(nil),        // 20: homeport.replica.Wanted
+	(*RepairReply)(nil),   // 21: homeport.replica.RepairReply
+	(*GapRequest)(nil),    // 22: homeport.replica.GapRequest
+	(*GapReply)(nil),      // 23: homeport.replica.GapReply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
-	4,  // 1: homeport.replica.Head.era:type_name -> homeport.replica.Era
-	2,  // 2: homeport.replica.Head.state:type_name -> homeport.replica.Applied
-	4,  // 3: homeport.replica.Report.era:type_name -> homeport.replica.Era
-	1,  // 4: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
-	1,  // 5: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
-	8,  // 6: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
-	7,  // 7: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
-	12, // 8: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	13, // 9: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	14, // 10: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	4,  // 11: homeport.replica.Offer.era:type_name -> homeport.replica.Era
-	2,  // 12: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	17, // 13: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	0,  // 14: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	17, // 15: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	16, // 16: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	16, // 17: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Marker
+	5,  // 2: homeport.replica.Head.era:type_name -> homeport.replica.Era
+	2,  // 3: homeport.replica.Head.state:type_name -> homeport.replica.Applied
+	5,  // 4: homeport.replica.Report.era:type_name -> homeport.replica.Era
+	1,  // 5: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
+	1,  // 6: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
+	9,  // 7: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
+	8,  // 8: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
+	13, // 9: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	14, // 10: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	15, // 11: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	5,  // 12: homeport.replica.Offer.era:type_name -> homeport.replica.Era
+	2,  // 13: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	20, // 14: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	0,  // 15: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	20, // 16: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	19, // 17: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	17, // 18: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	19, // 19: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	2,  // 20: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	18, // 21: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -2041,7 +2306,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[11].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -2052,7 +2317,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

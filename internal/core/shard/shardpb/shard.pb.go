@@ -1096,7 +1096,7 @@ type Meet struct {
 	Twin  *ownership.Account     `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// This shard's incarnation, as the twin knew it.
 	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
-	// The rejoin that is under way cannot be finished, since what undoes some write is lost.
+	// The rejoin that is under way cannot be finished, since some write or what undoes it is lost.
 	UndoLost      bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1329,8 +1329,10 @@ type Salvage struct {
 	StrandedBy uint64 `protobuf:"varint,6,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// The entry before the first is still in force in the shard that is re-seeded, so these build on it.
 	FollowsInForce bool `protobuf:"varint,7,opt,name=follows_in_force,json=followsInForce,proto3" json:"follows_in_force,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Some of the entries are lost to damage, and are only what their records still tell of them.
+	Incomplete    bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Salvage) Reset() {
@@ -1408,6 +1410,13 @@ func (x *Salvage) GetStrandedBy() uint64 {
 func (x *Salvage) GetFollowsInForce() bool {
 	if x != nil {
 		return x.FollowsInForce
+	}
+	return false
+}
+
+func (x *Salvage) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -2359,6 +2368,8 @@ type State struct {
 	// The undo floor and the end of the outbox, at one moment.
 	NotedFloor uint64 `protobuf:"varint,23,opt,name=noted_floor,json=notedFloor,proto3" json:"noted_floor,omitempty"`
 	NotedEnd   uint64 `protobuf:"varint,24,opt,name=noted_end,json=notedEnd,proto3" json:"noted_end,omitempty"`
+	// Set from when the keys were reassembled until the re-seed begins. See reassembled.go.
+	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
 	// What the leader packs with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -2585,6 +2596,13 @@ func (x *State) GetNotedEnd() uint64 {
 	return 0
 }
 
+func (x *State) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
+}
+
 func (x *State) GetDictionary() uint32 {
 	if x != nil {
 		return x.Dictionary
@@ -2597,6 +2615,70 @@ func (x *State) GetSentDictionaries() []uint32 {
 		return x.SentDictionaries
 	}
 	return nil
+}
+
+// Replay is how the Raft log was applied to reassembled keys.
+type Replay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the outbox when it began.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// The first entry of the outbox that may not be the one which had that offset, or zero.
+	GuessedFrom uint64 `protobuf:"varint,2,opt,name=guessed_from,json=guessedFrom,proto3" json:"guessed_from,omitempty"`
+	// No replica could read the State.
+	StateLost     bool `protobuf:"varint,3,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Replay) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Replay) GetGuessedFrom() uint64 {
+	if x != nil {
+		return x.GuessedFrom
+	}
+	return 0
+}
+
+func (x *Replay) GetStateLost() bool {
+	if x != nil {
+		return x.StateLost
+	}
+	return false
 }
 
 type TakeoverRecord struct {
@@ -2612,7 +2694,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2706,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2719,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2690,7 +2772,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2784,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2797,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2773,7 +2855,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2867,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2880,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2840,7 +2922,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2934,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2947,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2891,7 +2973,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2985,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2998,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -2936,7 +3018,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3030,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3043,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3075,7 +3157,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"\xf6\x01\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +
 	"\aSalvage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12/\n" +
@@ -3084,7 +3166,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x1f\n" +
 	"\vstranded_by\x18\x06 \x01(\x04R\n" +
 	"strandedBy\x12(\n" +
-	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\"\xa5\x01\n" +
+	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\b \x01(\bR\n" +
+	"incomplete\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -3167,7 +3252,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x8b\t\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xbb\t\n" +
 	"\x05State\x125\n" +
 	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12%\n" +
@@ -3202,13 +3287,19 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\funreferenced\x18\x16 \x01(\x04R\funreferenced\x12\x1f\n" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
 	"notedFloor\x12\x1b\n" +
-	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12\x1e\n" +
+	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
+	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
 	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
-	"\v_match_from\"\x9c\x01\n" +
+	"\v_match_from\"`\n" +
+	"\x06Replay\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
+	"\fguessed_from\x18\x02 \x01(\x04R\vguessedFrom\x12\x1d\n" +
+	"\n" +
+	"state_lost\x18\x03 \x01(\bR\tstateLost\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3265,7 +3356,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3293,24 +3384,25 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Fork)(nil),                       // 23: homeport.shard.Fork
 	(*Namesakes)(nil),                  // 24: homeport.shard.Namesakes
 	(*State)(nil),                      // 25: homeport.shard.State
-	(*TakeoverRecord)(nil),             // 26: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 27: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 28: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 29: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 30: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 31: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 32: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 33: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 34: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 35: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),          // 36: homeport.ownership.Account
-	(*homeportv1.Op)(nil),              // 37: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 38: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 39: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 40: homeport.v1.Loss
+	(*Replay)(nil),                     // 26: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 27: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 28: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 29: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 30: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 31: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 32: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 33: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 34: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 35: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 36: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),          // 37: homeport.ownership.Account
+	(*homeportv1.Op)(nil),              // 38: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 39: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 40: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 41: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	32, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	33, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -3322,52 +3414,53 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	15, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	30, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	31, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	31, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	32, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	3,  // 16: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 17: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	33, // 18: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	34, // 19: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	33, // 20: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	35, // 21: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	33, // 22: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	36, // 23: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	34, // 18: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	35, // 19: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	34, // 20: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	36, // 21: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	34, // 22: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	37, // 23: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
 	16, // 24: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	33, // 25: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	34, // 25: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
 	25, // 26: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	0,  // 27: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	37, // 28: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	38, // 28: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	17, // 29: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	18, // 30: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	19, // 31: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	38, // 32: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	33, // 33: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	33, // 34: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	33, // 35: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	33, // 36: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	33, // 37: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	39, // 38: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	39, // 32: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	34, // 33: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	34, // 34: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	34, // 35: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	34, // 36: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	34, // 37: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	40, // 38: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	16, // 39: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	33, // 40: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	39, // 41: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	34, // 40: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	40, // 41: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
 	22, // 42: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
 	23, // 43: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	36, // 44: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	26, // 45: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	27, // 46: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	29, // 47: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	28, // 48: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	38, // 49: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	38, // 50: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	40, // 51: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	29, // 52: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	37, // 44: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	27, // 45: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	28, // 46: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	30, // 47: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	29, // 48: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	39, // 49: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	26, // 50: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	39, // 51: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	41, // 52: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	30, // 53: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3404,7 +3497,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

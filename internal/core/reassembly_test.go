@@ -1,0 +1,318 @@
+package core_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/engine/enginetest"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// In these stories damage stops a shard on all three replicas in East, and no operator comes.
+
+// putEach writes some new records in East, and returns their tokens by key.
+func (c *cluster) putEach(keys ...string) map[string]string {
+	c.Helper()
+	tokens := map[string]string{}
+	for _, key := range keys {
+		tokens[key] = c.must(east, put("acme", key, scrambled("new "+key), "")).GetCommit().Token
+	}
+	return tokens
+}
+
+// filed returns the tokens of the ledger's writes by key, and demands that each is one of putEach and is there once.
+func (c *cluster) filed() map[string]string {
+	c.Helper()
+	tokens := map[string]string{}
+	for _, item := range c.ledger(west) {
+		if op := item.Ops[0]; string(op.Value) != scrambled("new "+op.Key) || tokens[op.Key] != "" {
+			c.Fatalf("the ledger has %v", item)
+		}
+		tokens[item.Ops[0].Key] = item.Token
+	}
+	return tokens
+}
+
+// healsItself waits for West to re-seed the shard, and demands that a loss is listed and that all works again.
+func (c *cluster) healsItself() {
+	c.Helper()
+	c.heal()
+	c.awaitOwner("acme", west)
+	c.converge()
+	if !slices.ContainsFunc(c.losses(east), func(l *pb.Loss) bool { return l.Cause == "reseed" }) {
+		c.Fatal("no loss is listed")
+	}
+	c.readsEverywhere(east, "e", scrambled("e"))
+	c.insist(east, put("acme", "after", "1", ""), "")
+	c.restartInTurn(east)
+	c.converge()
+	c.eventually("no damage is left", c.undamaged)
+}
+
+func (c *cluster) spoilShardZero(n *node, damage func(name string, data []byte)) {
+	c.Helper()
+	names, _ := n.disk.List(storeFolder)
+	for _, name := range names {
+		if strings.HasPrefix(name, "0-") || name == "MANIFEST-0" || name == "MANIFEST-0.mirror" {
+			if err := enginetest.Spoil(n.disk, storeFolder+name, func(data []byte) { damage(name, data) }); err != nil {
+				c.Fatal(err)
+			}
+		}
+	}
+}
+
+// spoilText flips a bit wherever shard 0's files on a node have a text, mirrors included.
+func (c *cluster) spoilText(n *node, text string) {
+	c.Helper()
+	found := false
+	c.spoilShardZero(n, func(_ string, data []byte) {
+		for i := range data {
+			if bytes.HasPrefix(data[i:], []byte(text)) {
+				data[i+len(text)/2], found = data[i+len(text)/2]^1, true
+			}
+		}
+	})
+	if !found {
+		c.Fatalf("%s does not have %q", n.name, text)
+	}
+}
+
+// The write over "a" was acknowledged, so it cannot be made void, and after the restart no replica can apply it again.
+func TestWritesBehindALostValueReachTheLedgerWithTheirTokens(t *testing.T) {
+	c := stocked(t)
+	c.putEach("a", "sent")
+	c.converge()
+	c.cut()
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "a", `"refused"`, ""), "other"))
+	unsent := c.putEach("a", "x", "y")
+	c.kill(east)
+	c.spoilEverywhere("a", east, west)
+	c.start(east)
+	c.healsItself()
+	equal(c, "the ledger", fmt.Sprint(c.filed()), fmt.Sprint(unsent))
+	c.readsEverywhere(east, "sent", scrambled("new sent"))
+}
+
+// Nothing says whether the condition was met, so no later write is sure of its offset.
+func TestWritesBehindAConditionOnALostValueReachTheLedgerUnderOtherTokens(t *testing.T) {
+	c := stocked(t)
+	c.must(east, conditionally(put("acme", "a", scrambled("new a"), ""), c.must(east, get("acme", "a", "")).GetGet().Etag))
+	c.putEach("sent")
+	c.converge()
+	c.cut()
+	unsent := c.putEach("x", "y")
+	c.kill(east)
+	c.spoilEverywhere("a", east, west)
+	c.start(east)
+	c.healsItself()
+	filed := c.filed()
+	if len(filed) != 2 || filed["x"] == "" || filed["y"] == "" {
+		t.Fatalf("the ledger has %v", filed)
+	}
+	c.expect(pb.Code_CODE_LOST, west, get("acme", "x", unsent["x"]))
+}
+
+// Each replica has lost both copies of another page of its index. Small documents lie in those pages, as do the runs that have them.
+func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
+	const writes = 1500
+	document := func(i int) string { return scrambled(fmt.Sprint(i))[:8] + `"` }
+	for turn := range 3 {
+		t.Run(fmt.Sprint(turn), func(t *testing.T) {
+			c := stocked(t)
+			c.cut()
+			for i := range writes {
+				c.must(east, put("acme", fmt.Sprint("k", i), document(i), ""))
+			}
+			c.checkpoint()
+			c.putEach("x")
+			c.kill(east)
+			for i, n := range c.nodes[east] {
+				c.spoilText(n, document((i+turn)%3*(writes-1)/2))
+			}
+			c.start(east)
+			c.Run(time.Minute)
+			c.healsItself()
+			crossed := c.tenant(west, "acme").Records - uint64(len(stock)) - 1
+			equal(c, "the number of writes that crossed or are stranded", crossed+c.status(west).StrandedOpen, writes+1)
+		})
+	}
+}
+
+func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putEach("x", "y")
+	c.checkpoint()
+	c.putEach("z")
+	for _, n := range c.nodes[east] {
+		var tokenKey []byte
+		for s := range n.core.Copies {
+			tokenKey = s.State().TokenKey
+		}
+		n.kill()
+		c.spoilText(n, "\xb2\x04\x10"+string(tokenKey)) // as a field of the state, and not of a span
+	}
+	c.start(east)
+	c.healsItself()
+	equal(c, "the number of stranded writes", len(c.filed()), 3)
+}
+
+func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
+	for name, prefix := range map[string]string{"both manifests": "MANIFEST", "every file": ""} {
+		t.Run(name, func(t *testing.T) {
+			c := stocked(t)
+			c.pushOutOfTheRaftLog()
+			c.kill(east)
+			for _, n := range c.nodes[east] {
+				c.spoilShardZero(n, func(name string, data []byte) {
+					if strings.HasPrefix(name, prefix) {
+						clear(data)
+					}
+				})
+			}
+			c.start(east)
+			c.healsItself()
+		})
+	}
+}
+
+func (c *cluster) pushOutOfTheRaftLog() {
+	for i := range 300 {
+		c.must(east, put("acme", "filler", `[`+strings.Repeat(scrambled(fmt.Sprint(i))+",", 3)+scrambled(fmt.Sprint(-i))+`]`, ""))
+		c.must(east, put("acme", "filler", "["+scrambled(fmt.Sprint("a", i))+","+scrambled(fmt.Sprint("b", i))+"]", ""))
+	}
+	c.checkpoint()
+}
+
+// Two replicas come back on disks from before a restart, and are erased. The third has the only log, and no store.
+func TestTheKeysOfErasedReplicasAreHandedOverIfNoOthersCanBeRead(t *testing.T) {
+	c := stocked(t)
+	c.pushOutOfTheRaftLog()
+	c.cut()
+	c.putEach("x")
+	c.checkpoint()
+	old := c.disks(east)
+	c.restartWith(east, c.disks(east))
+	c.Run(5 * time.Second)
+	c.checkpoint()
+	disks := append(old[:2], c.disks(east)[2])
+	c.kill(east)
+	c.nodes[east][2].disk = disks[2]
+	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
+	c.restartWith(east, disks)
+	c.healsItself()
+	equal(c, "the number of stranded writes", len(c.filed()), 1)
+}
+
+// East has the only copy of the records, so it keeps what it has and waits.
+func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
+	c := stocked(t)
+	c.putEach("a")
+	c.kill(east)
+	c.spoilEverywhere("a", east)
+	c.restartWith(west, nil)
+	c.start(east)
+	c.checkpoint()
+	if !c.hasAlarm(east, "keeps its replica of shard 0 from applying writes") {
+		t.Fatal("the shard has given way")
+	}
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		flipped := []byte(scrambled("a"))
+		flipped[20] ^= 1
+		c.spoilShardZero(n, func(_ string, data []byte) { copy(data, bytes.ReplaceAll(data, flipped, []byte(scrambled("a")))) })
+	}
+	c.start(east)
+	c.converge()
+	c.readsEverywhere(west, "b", scrambled("b"))
+}
+
+// The entry of the write to "y" is gone from all three outboxes, and its record is not.
+func TestARejoinThatMeetsALostEntryFilesWhatItsRecordsTell(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	unsent := c.putEach("x", "y", "z")
+	c.checkpoint()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(_ string, data []byte) {
+			if at := bytes.Index(data, []byte("y\x12z"+scrambled("new y"))); at >= 0 {
+				clear(data[at-8 : at+60])
+			}
+		})
+	}
+	c.start(east)
+	c.healsItself()
+	equal(c, "the ledger", fmt.Sprint(c.filed()), fmt.Sprint(unsent))
+}
+
+func TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed(t *testing.T) {
+	c := stocked(t)
+	c.kill(west)
+	c.spoilEverywhere("a", east)
+	c.restartWith(west, nil)
+	c.eventually("West is re-seeded", func() bool { return c.atRest(east) && c.atRest(west) })
+	c.readsEverywhere(west, "b", scrambled("b"))
+
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	if e := c.expect(pb.Code_CODE_UNAVAILABLE, west, get("acme", "a", "")).GetError(); !strings.Contains(e.Detail, `record "a" is damaged`) {
+		t.Fatalf("a read of it was refused with %v", e)
+	}
+	c.insist(west, conditionally(put("acme", "a", `"new"`, ""), "*"), `record "a" is damaged`)
+	c.insist(west, put("acme", "a", `"new"`, ""), "")
+	c.start(east)
+	c.converge()
+	c.eventually("no damage is left", c.undamaged)
+}
+
+// The entry of the outbox is lost with the record. The others' entries and records must cross all the same.
+func TestALostRecordDoesNotKeepLaterWritesFromTheOtherRegion(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putEach("x", "y", "z")
+	c.checkpoint()
+	c.spoilEverywhere("new y", east)
+	c.restartInTurn(east)
+	c.heal()
+	c.eventually("West has the last write", func() bool { return c.do(west, get("acme", "z", "")).GetGet() != nil })
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, get("acme", "y", ""))
+}
+
+// Only East's third replica has the record whole, and it has lost the manifests that say where.
+func TestAReplicaWithoutAnIndexSuppliesAValue(t *testing.T) {
+	c := stocked(t)
+	c.kill(east)
+	c.spoilEverywhere("a", west)
+	c.spoilLogs("a", east)
+	c.spoil(c.nodes[east][0], "a")
+	c.spoil(c.nodes[east][1], "a")
+	c.spoilShardZero(c.nodes[east][2], func(name string, data []byte) {
+		if strings.HasPrefix(name, "MANIFEST") {
+			clear(data)
+		}
+	})
+	c.start(east)
+	c.eventually("the record is back", func() bool { return c.do(east, get("acme", "a", "")).GetError() == nil })
+	c.converge()
+	c.readsEverywhere(west, "a", scrambled("a"))
+}
+
+// The three copies are damaged in the same byte, so they do not make the record whole. Somebody else's may, one day.
+func TestASnapshotLeavesAReplicaItsRemainsOfALostRecord(t *testing.T) {
+	c := stocked(t)
+	c.spoilEverywhere("a", east, west)
+	behind := c.nodes[east][2]
+	behind.kill()
+	c.checkpoint()
+	c.pushOutOfTheRaftLog()
+	c.startNode(east, behind, behind.disk)
+	c.eventually("it has caught up", behind.core.Ready)
+	c.checkpoint()
+	c.spoilText(behind, scrambled("a")[30:])
+}

@@ -1,0 +1,329 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
+)
+
+// Repair needs a sound copy of a value, or a replica that can send a snapshot. A group may have neither: the value is lost
+// on all three and was needed by an acknowledged write, or every index is damaged somewhere, or the sound replicas were erased.
+// Whatever the cause, every member is then stuck, and the other region is the only place that has a whole state.
+//
+// That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
+//
+//  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next replica has there.
+//  2. It appends a marker to the log, and replaces its own keys with the copy. The others get that as a snapshot.
+//  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
+//  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the other
+//     region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
+//
+// A reassembled state is not the group's until the marker is committed, and answers nobody before that. If a disk recovers
+// and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is committed, it
+// is any other replica that must.
+//
+// This drops the bytes that no replica can read, so it never begins while a disk might yet return them.
+
+const (
+	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
+	stuckAfter = 20 * second
+	pieceBytes = 512 << 10
+)
+
+// holesKey sorts after all the keys of the state machine, and travels with them in a snapshot.
+func (id GroupID) holesKey() []byte { return append(id.Prefix(), 0xff) }
+
+// Holes says where a reassembled state may be wrong: keys there may be missing, or be of another age than the rest.
+type Holes struct {
+	Ranges []engine.Range
+	// Everywhere says that the log may not be the one that follows this state.
+	Everywhere bool
+}
+
+// Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
+func (g *Group) Holes() (*Holes, error) {
+	value, err := g.keys.Get(g.id.holesKey())
+	if value == nil || err != nil {
+		return nil, err
+	}
+	d := decoder{rest: value[1:]}
+	holes := &Holes{Everywhere: value[0] != 0}
+	for len(d.rest) > 0 {
+		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
+	}
+	return holes, nil
+}
+
+func (h *Holes) encode() []byte {
+	b := []byte{byte(flagIf(h.Everywhere, 1))}
+	for _, r := range h.Ranges {
+		b = appendBytesField(appendBytesField(b, r.Start), r.End)
+	}
+	return b
+}
+
+// noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
+func (g *Group) noteTrouble() {
+	if g.status.Ready && !g.repair.indexDamaged || g.applied.Marker != nil && g.held == nil {
+		g.troubledSince = 0
+	} else if g.troubledSince == 0 {
+		g.troubledSince = g.host.now
+	}
+}
+
+// stuck reports whether the replica has long been in trouble, and has no damage that may pass.
+func (g *Group) stuck() bool {
+	mayPass := func(d *engine.Damage) bool { return !d.Lasting() }
+	return g.troubledSince != 0 && g.host.now-g.troubledSince > stuckAfter && g.compared && !g.spoiled && !g.installing &&
+		!slices.ContainsFunc(g.keys.Damage(), mayPass)
+}
+
+// reassembly is a leader's copy in the making.
+type reassembly struct {
+	group *Group
+	// donors are in order of preference. The first gives the checkpoint.
+	donors  []donor
+	applied *replicapb.Applied
+	builder engine.Builder
+	// todo is a stack, with the lowest keys on top.
+	todo  []stretch
+	last  []byte // the last key that was copied
+	holes Holes
+}
+
+// donor is a replica, with its last checkpoint if it can tell which that is.
+type donor struct {
+	node string
+	*replicapb.RepairReply
+}
+
+// stretch is a range of keys that is to come from one donor.
+type stretch struct {
+	engine.Range
+	donor int
+	// overrun takes one key more. Replicas may group the same items under different keys, and none must fall between two donors.
+	overrun bool
+}
+
+// allStuck reports whether this replica leads, no member can go on, and the other region can re-seed the group.
+func (round *repairRound) allStuck() bool {
+	g, h := round.group, round.group.host
+	mayGoOn := func(node string) bool {
+		r := round.replies[node]
+		return !r.GetStuck() || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
+	}
+	return g.lead != nil && g.reassembly == nil && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
+		!slices.ContainsFunc(g.fellows(), mayGoOn) && h.config.CanReseed != nil && h.config.CanReseed(g.id)
+}
+
+func (round *repairRound) reassemble(left []*engine.Damage) {
+	g := round.group
+	if g.held == nil {
+		g.hold(left[0]) // so that it proposes nothing more
+		return
+	}
+	donors := []donor{{g.host.name, &replicapb.RepairReply{Saved: round.saved, IndexDamaged: g.repair.indexDamaged, Abandoned: g.abandoned()}}}
+	for _, node := range g.fellows() {
+		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
+			donors = append(donors, donor{node, reply})
+		}
+	}
+	g.reassembleFrom(donors)
+}
+
+func (g *Group) reassembleFrom(donors []donor) {
+	followed := func(d donor) bool { return d.Saved != nil && g.log.holds(position{d.Saved.Term, d.Saved.Index}) }
+	flaws := func(d donor) uint64 {
+		return uint64(flagIf(d.Saved == nil, 8) | flagIf(!followed(d), 4) | flagIf(d.Abandoned, 2) | flagIf(d.IndexDamaged, 1))
+	}
+	// The oldest checkpoint goes first. The log then brings all that it lacks, and what fills its holes is no older than it.
+	slices.SortStableFunc(donors, func(a, b donor) int {
+		return cmp.Or(cmp.Compare(flaws(a), flaws(b)), cmp.Compare(a.Saved.GetIndex(), b.Saved.GetIndex()))
+	})
+	base := donors[0]
+	r := &reassembly{group: g, donors: donors, applied: g.applied.CloneVT(), builder: g.keys.NewBuilder()}
+	if followed(base) {
+		r.applied = base.Saved.CloneVT()
+	}
+	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
+	r.applied.Marker = &replicapb.Marker{Term: g.term(), Index: g.log.last().index + 1}
+	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
+	g.reassembly = r
+	g.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)
+	g.host.offLoop(func() error {
+		r.builder.Set(g.id.appliedKey(), codec.Encode(r.applied))
+		return r.builder.Pause()
+	}, r.next)
+}
+
+// next goes on once the last piece has been written.
+func (r *reassembly) next(err error) {
+	g, h := r.group, r.group.host
+	if err != nil || !r.stillWanted() || g.log.last().index+1 != r.applied.Marker.Index {
+		r.abort(err)
+		return
+	}
+	if len(r.todo) == 0 {
+		h.offLoop(func() error {
+			r.builder.Set(g.id.holesKey(), r.holes.encode())
+			return r.builder.Finish()
+		}, r.mark)
+		return
+	}
+	s := r.todo[len(r.todo)-1]
+	r.todo = r.todo[:len(r.todo)-1]
+	request := &replicapb.RepairRequest{Group: uint32(g.id), Piece: &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}}
+	take := func(reply *replicapb.RepairReply) {
+		if !h.closed {
+			h.offLoop(func() error { return r.take(s, reply) }, r.next)
+		}
+	}
+	if node := r.donors[s.donor].node; node == h.name {
+		g.answerPiece(request.Piece, take)
+	} else {
+		h.repairs.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), take)
+	}
+}
+
+func (r *reassembly) stillWanted() bool {
+	g := r.group
+	return g.lead != nil && g.term() == r.applied.Marker.Term && g.held != nil && !g.spoiled && !g.erasing && !g.installing
+}
+
+var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
+
+// take copies a piece, and notes what is left of its stretch. It blocks.
+func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
+	piece := reply.GetPiece()
+	if piece == nil || reply.Saved.GetIndex() != r.donors[s.donor].Saved.GetIndex() {
+		return errDonorChanged
+	}
+	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
+		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, r.last) > 0 {
+			r.builder.Set(key, value)
+			r.last = key
+		}
+	}
+	if n := len(r.holes.Ranges); s.overrun && bytes.Compare(r.last, r.holes.Ranges[n-1].End) >= 0 {
+		r.holes.Ranges[n-1].End = after(r.last)
+	}
+	if len(piece.Next) > 0 && bytes.Compare(piece.Next, s.End) < 0 {
+		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
+	}
+	if hole := (engine.Range{Start: piece.HoleStart, End: piece.Next}); len(hole.Start) > 0 {
+		if s.donor == 0 {
+			r.holes.Ranges = append(r.holes.Ranges, hole)
+		}
+		if s.donor+1 < len(r.donors) {
+			r.todo = append(r.todo, stretch{hole, s.donor + 1, !bytes.Equal(hole.End, after(hole.Start))})
+		}
+	}
+	return r.builder.Pause()
+}
+
+func after(key []byte) []byte { return append(slices.Clone(key), 0) }
+
+// mark appends the marker, and installs the copy once Raft has put that in the log.
+func (r *reassembly) mark(err error) {
+	g, h, marker := r.group, r.group.host, position{r.applied.Marker.Term, r.applied.Marker.Index}
+	if err != nil || !r.stillWanted() || g.node.HasReady() || g.log.last().index+1 != marker.index {
+		r.abort(err)
+		return
+	}
+	_ = g.node.Propose(binary.BigEndian.AppendUint64([]byte{kindMarker}, h.m.Random()|1))
+	g.touch()
+	h.m.After(tick, func() {
+		switch {
+		case h.closed:
+		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
+			g.replaceKeys(r.builder, r.applied)
+		default:
+			r.abort(nil)
+		}
+	})
+}
+
+func (r *reassembly) abort(cause error) {
+	g := r.group
+	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
+	g.reassembly = nil
+	g.host.discard(r.builder)
+}
+
+// answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
+func (g *Group) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
+	reply := &replicapb.RepairReply{}
+	g.host.offLoop(func() (err error) {
+		view := g.savedKeys().View()
+		defer view.Close()
+		reply.Saved = savedIn(g.id, view)
+		reply.Piece, err = readPiece(view, request, g.id.holesKey())
+		return err
+	}, func(err error) {
+		if err != nil {
+			reply.Piece = nil
+		}
+		answer(reply)
+	})
+}
+
+func (g *Group) savedKeys() engine.Space { return g.host.store.Engine().Space(g.id.space()) }
+
+// savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
+func savedIn(id GroupID, checkpoint engine.Reader) *replicapb.Applied {
+	applied, _ := readApplied(id, checkpoint)
+	return applied
+}
+
+// readPiece returns pairs up to the first damage, and where that ends. It fails on damage that may pass.
+func readPiece(from engine.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
+	piece, unread, end := &replicapb.Piece{}, request.Start, request.End
+	if request.Overrun {
+		end = last
+	}
+	err := keyspace.ScanSaved(from, request.Start, end, func(key, value []byte) bool {
+		piece.Pairs, unread = appendBytesField(appendBytesField(piece.Pairs, key), value), after(key)
+		if len(piece.Pairs) >= pieceBytes {
+			piece.Next = unread
+		}
+		return piece.Next == nil && bytes.Compare(key, request.End) < 0
+	})
+	d, damaged := errors.AsType[*engine.Damage](err)
+	switch {
+	case !damaged || !d.Lasting():
+		return piece, err
+	case d.Key != nil:
+		piece.HoleStart, piece.Next = d.Key, after(d.Key)
+	case d.PageEnd != nil && bytes.Compare(d.PageEnd, request.End) < 0:
+		piece.HoleStart, piece.Next = unread, d.PageEnd
+	default:
+		piece.HoleStart, piece.Next = unread, request.End
+	}
+	if bytes.Compare(piece.HoleStart, request.End) >= 0 {
+		piece.HoleStart, piece.Next = nil, nil // only the overrun has met it
+	}
+	return piece, nil
+}
+
+// meetsMarker takes an entry if it is a marker, or if it shows that this replica's own marker has been overwritten.
+func (j *applyJob) meetsMarker(at position, isMarker bool) bool {
+	m := j.applied.Marker
+	switch {
+	case m == nil:
+		j.diverged = isMarker
+	case at == position{m.Term, m.Index} && isMarker:
+		j.applied.Marker = nil
+		j.batch.Delete(j.group.id.holesKey())
+		return true
+	default:
+		j.diverged = at.term > m.Term || at.index >= m.Index
+	}
+	return j.diverged
+}
