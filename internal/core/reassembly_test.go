@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/engine/enginetest"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -58,7 +57,7 @@ func (c *cluster) spoilShardZero(n *node, damage func(name string, data []byte))
 	names, _ := n.disk.List(storeFolder)
 	for _, name := range names {
 		if strings.HasPrefix(name, "0-") || name == "MANIFEST-0" || name == "MANIFEST-0.mirror" {
-			if err := enginetest.Spoil(n.disk, storeFolder+name, func(data []byte) { damage(name, data) }); err != nil {
+			if err := n.disk.Spoil(storeFolder+name, func(data []byte) { damage(name, data) }); err != nil {
 				c.Fatal(err)
 			}
 		}

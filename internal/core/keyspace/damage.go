@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 )
 
 // Damage lists what reads of the saved keys have failed on. It does not block.
@@ -65,7 +66,7 @@ func ScanPastDamage(r Reader, start, end []byte, visit func(key, value []byte, d
 }
 
 // ScanSaved is Scan for the keys of a checkpoint alone.
-func ScanSaved(from engine.Reader, start, end []byte, visit func(key, value []byte) bool) error {
+func ScanSaved(from segments.Reader, start, end []byte, visit func(key, value []byte) bool) error {
 	saved, err := from.Iterate(engine.Range{Start: start, End: end})
 	if err != nil {
 		return err
@@ -105,7 +106,7 @@ func (o Omitting) Scan(start, end []byte, visit func(key, value []byte) bool) er
 // Remains reads what is left of a damaged value in its place, unchecked. It is only for finding what to check.
 type Remains struct {
 	Reader
-	// MetDamage says that it has done so, and Unreadable that some read has failed and left nothing.
+	// MetDamage says that it has done so, and Unreadable that the disk has refused some read.
 	MetDamage, Unreadable bool
 }
 
@@ -132,7 +133,7 @@ func (r *Remains) Scan(start, end []byte, visit func(key, value []byte) bool) er
 func (r *Remains) note(err error) *engine.Damage {
 	d, _ := errors.AsType[*engine.Damage](err)
 	if d != nil {
-		r.MetDamage, r.Unreadable = r.MetDamage || d.Remains != nil, r.Unreadable || d.Remains == nil
+		r.MetDamage, r.Unreadable = r.MetDamage || d.Remains != nil, r.Unreadable || !d.Lasting()
 	}
 	return d
 }

@@ -3,7 +3,7 @@ package replica
 import (
 	"errors"
 
-	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
@@ -86,7 +86,7 @@ func (g *Group) startOver() {
 }
 
 // replaceKeys puts other keys in the replica's place, or none, and applies the log from the entry after theirs.
-func (g *Group) replaceKeys(with engine.Builder, applied *replicapb.Applied) {
+func (g *Group) replaceKeys(with *segments.Builder, applied *replicapb.Applied) {
 	g.abortIncoming()
 	g.stopRaft()
 	g.installing = true

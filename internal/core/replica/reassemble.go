@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/engine/segments"
 	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
@@ -91,7 +92,7 @@ type reassembly struct {
 	// donors are in order of preference. The first gives the checkpoint.
 	donors  []donor
 	applied *replicapb.Applied
-	builder engine.Builder
+	builder *segments.Builder
 	// todo is a stack, with the lowest keys on top.
 	todo  []stretch
 	last  []byte // the last key that was copied
@@ -274,16 +275,16 @@ func (g *Group) answerPiece(request *replicapb.PieceRequest, answer func(*replic
 	})
 }
 
-func (g *Group) savedKeys() engine.Space { return g.host.store.Engine().Space(g.id.space()) }
+func (g *Group) savedKeys() *segments.Space { return g.host.store.Engine().Space(g.id.space()) }
 
 // savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
-func savedIn(id GroupID, checkpoint engine.Reader) *replicapb.Applied {
+func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {
 	applied, _ := readApplied(id, checkpoint)
 	return applied
 }
 
 // readPiece returns pairs up to the first damage, and where that ends. It fails on damage that may pass.
-func readPiece(from engine.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
+func readPiece(from segments.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
 	piece, unread, end := &replicapb.Piece{}, request.Start, request.End
 	if request.Overrun {
 		end = last
