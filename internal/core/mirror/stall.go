@@ -98,7 +98,8 @@ func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
 	return nil
 }
 
-// Handicap says how badly this node would lead a group, as far as the link is concerned. Zero is best.
+// Handicap counts this node's troubles in reaching the other region for a group. What follows from
+// them is decided in replica/succession.go.
 func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 	if mr.m.Now() < mr.failedUntil[id] {
 		return mr.unreached(id) + 1

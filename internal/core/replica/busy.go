@@ -52,7 +52,7 @@ func (h *Host) watchWorkers() {
 			continue
 		}
 		h.syncer.stall()
-		if g.lead != nil && h.now-g.busySince > stuckFor && len(g.successors()) > 0 {
+		if g.lead != nil && h.now-g.busySince > stuckFor && g.replaceable() {
 			g.stepDown("it cannot apply its entries")
 		}
 	}

@@ -56,6 +56,10 @@ type node struct {
 	owed  []int // by group: what had been applied anywhere when it started
 	// syncTime is added to all its work off the loop.
 	syncTime time.Duration
+	// loopDelay is how long the result of such work then waits for its loop.
+	loopDelay time.Duration
+	// linkFaults is what it is told of its links to the other region.
+	linkFaults uint32
 	// diskBytes, if set, is the size that its disk reports.
 	diskBytes uint64
 	// watermark is the machine's memory, which a power loss clears.
@@ -104,7 +108,7 @@ func (c *cluster) config(n *node) Config {
 	return Config{
 		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
-		Rebuild: valuesAmong,
+		Rebuild: valuesAmong, Handicap: func(GroupID) uint32 { return n.linkFaults },
 		NewStateMachine: func(g *Group) StateMachine {
 			n.lists[g.ID()] = &list{cluster: c, node: n, group: g, proposed: map[string]bool{}}
 			return n.lists[g.ID()]
@@ -145,6 +149,9 @@ func (m observed) Send(to machine.Peer, topic machine.Topic, body []byte) {
 }
 
 func (m observed) Go(work, done func()) {
+	if delay, late := m.node.loopDelay, done; delay > 0 {
+		done = func() { m.After(delay, late) }
+	}
 	m.After(m.node.syncTime, func() { m.Machine.Go(work, done) })
 }
 

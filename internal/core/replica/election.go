@@ -49,19 +49,20 @@ func (g *Group) forgetLeader() {
 	g.touch()
 }
 
-// awaitElection sets this copy's next campaign: after wait, and after those placed before it have
-// had their try.
+// awaitElection sets this replica's next campaign: after wait, and after those that would lead better have had their try.
 func (g *Group) awaitElection(wait ticks) {
 	h := g.host
-	order := union(g.placement, g.roster().GetVoters())
-	rank := 0
-	for _, node := range order[:max(0, slices.Index(order, h.name))] {
-		if p := h.peers[raftID(node)]; p != nil && p.fit() {
-			rank++
+	var candidates []candidate
+	for _, node := range union(g.placement, g.roster().GetVoters()) {
+		if p := h.peers[raftID(node)]; p != nil && p.up() {
+			candidates = append(candidates, g.candidateOn(p))
+		} else if node == h.name {
+			candidates = append(candidates, candidate{name: node, handicap: g.ownHandicap()})
 		}
 	}
-	if h.syncer.stalled() || g.held != nil {
-		rank += len(order)
+	rank := max(0, slices.IndexFunc(bestFirst(candidates), func(c candidate) bool { return c.name == h.name }))
+	if g.held != nil {
+		rank += len(candidates) // its peers do not know that it should come last
 	}
 	g.campaignAt = h.now + wait + ticks(rank)*rankGap
 	g.wake()

@@ -23,7 +23,6 @@ type Group struct {
 	applied   *replicapb.Applied // replaced, never changed
 	placement []string           // nil until the host is told
 	status    Status
-	handicap  uint32
 
 	// node is nil while the copy is suspect, installing a snapshot, or being erased.
 	node   *raft.RawNode
@@ -61,6 +60,10 @@ type Group struct {
 	campaignAt ticks
 	campaigns  int    // terms gone by without a leader
 	invitedTo  uint64 // the term that a leader last handed over to it
+
+	fitness    fitness
+	returns    int // of leadership to the first of the placement. See backoff.
+	returnedAt ticks
 
 	incoming   *incoming
 	seededIn   uint64 // the term whose leader sent this copy whole
@@ -146,7 +149,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			return false
 		}
 		g.invitedTo = m.GetTerm() + 1
-		g.host.noteHandOver(from)
+		g.noteHandOver(from)
 	case raftpb.MsgApp:
 		if g.contradictsCommitted(m) {
 			g.noteFork(g.answer(from.name))

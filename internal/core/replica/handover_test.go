@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
 )
 
 // A successor that has been told to campaign will, however late it hears. Whatever the leader proposed meanwhile would have an unknown outcome.
@@ -25,5 +26,69 @@ func TestASuccessorGetsItsWholeTimeHoweverLongTheLeaderTookToFinish(t *testing.T
 	c.Run(whole * 4 / 5)
 	if g.lead == nil || a.lists[0].propose() == nil {
 		t.Fatalf("a should still lead, and take no proposal while b may be about to campaign\n%s", c)
+	}
+}
+
+func TestALeaderWhoseLoopIsFullKeepsItsGroups(t *testing.T) {
+	c := oneLeader(t, 4)
+	c.node("a").loopDelay = 10 * time.Millisecond
+	if elections := c.keepBusy(10 * time.Second); elections != 0 {
+		t.Fatalf("there were %d elections", elections)
+	}
+}
+
+func TestAFaultThatKeepsComingBackMovesLeadershipLessAndLess(t *testing.T) {
+	c := running(t, 3, 1)
+	var elections uint64
+	for range 8 {
+		c.node("a").linkFaults = 1
+		elections += c.keepBusy(3 * time.Second)
+		c.node("a").linkFaults = 0
+		elections += c.keepBusy(3 * time.Second)
+	}
+	if elections != 3 {
+		t.Errorf("there were %d elections, where it should leave, return once, and leave again", elections)
+	}
+	c.settle()
+}
+
+func TestAHandOverThatKeepsFailingIsTriedLessAndLess(t *testing.T) {
+	c := running(t, 3, 1)
+	c.drop(func(_ string, topic machine.Topic, _ []byte) bool { return topic == machine.TopicRaft })
+	c.node("a").linkFaults = 1
+	var refusing time.Duration
+	for range 1200 {
+		if c.Run(tick); c.leader(0).group.lead.successor != nil {
+			refusing += tick
+		}
+	}
+	if refusing == 0 || refusing > 3*time.Second {
+		t.Errorf("in a minute the leader refused proposals for %v", refusing)
+	}
+}
+
+func TestLeadershipDoesNotReturnToANodeThatIsBehindInApplying(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	c.kill(a)
+	c.write(1)
+	c.start(a)
+	a.m.ComputeTime = 400 * time.Millisecond
+	if c.keepBusy(10 * time.Second); a.lists[0].group.lead != nil {
+		t.Error("it leads")
+	}
+	a.m.ComputeTime = sim.UsualComputeTime
+	c.settle()
+}
+
+func TestTheBestSurvivorIsElectedAtOnce(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node("b").linkFaults = 1
+	c.Run(time.Second)
+	term := c.leader(0).status.RaftTerm
+	c.kill(c.node("a"))
+	c.Run(5 * time.Second)
+	if l := c.leader(0); l.node.name != "c" || l.status.RaftTerm != term+1 {
+		t.Errorf("%s leads after %d elections", l.node.name, l.status.RaftTerm-term)
 	}
 }

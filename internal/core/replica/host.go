@@ -30,7 +30,7 @@ type Config struct {
 	MemoryBytes     int64
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
-	// Handicap, if set, says how badly this node would lead a group. Zero is best. See handicap.go.
+	// Handicap, if set, counts this node's troubles in reaching the other region for a group. See succession.go.
 	Handicap func(GroupID) uint32
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer
@@ -54,17 +54,18 @@ type Host struct {
 	config Config
 	name   string
 
-	folder     *folder
-	reserve    *reserve
-	store      *keyspace.Store
-	logs       *logStore
-	syncer     syncer
-	watermark  watermark
-	turnaround turnaround
-	rounds     *machine.Throttle
-	proposing  []*Group // in the next round
-	proposed   proposalCount
-	respite    respite
+	folder    *folder
+	reserve   *reserve
+	store     *keyspace.Store
+	logs      *logStore
+	syncer    syncer
+	watermark watermark
+	// syncTime ends when the disk is done, and turnaround when the loop has heard so.
+	syncTime, turnaround syncMean
+	rounds               *machine.Throttle
+	proposing            []*Group // in the next round
+	proposed             proposalCount
+	respite              respite
 
 	saving     bool
 	compacting bool

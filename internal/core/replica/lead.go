@@ -36,7 +36,9 @@ type leadership struct {
 
 	successor  *peer // to whom it is handing over
 	handOverBy ticks
-	handOverAt ticks // no sooner, after a failure
+	handOverAt ticks                    // no sooner, after a failure
+	failures   int                      // of handovers, in a row
+	claims     map[string]standingClaim // by follower
 }
 
 // follower is what a leader knows of another copy, beside Raft's progress.
@@ -52,7 +54,6 @@ type follower struct {
 	sentWhole bool
 	// followedAt is when the latest roll call that it answered was made.
 	followedAt machine.Instant
-	rivalry
 }
 
 func (g *Group) beginLeadership() {

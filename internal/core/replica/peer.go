@@ -23,14 +23,13 @@ type peer struct {
 	address machine.Peer
 	life    uint64
 
-	heard       bool // lately
-	hearsUs     bool
-	stalled     bool
-	resting     bool
-	turnaround  time.Duration
-	handicaps   map[GroupID]uint32
-	standings   standings
-	steadySince ticks // when it last came up, or stalled
+	heard     bool // lately
+	hearsUs   bool
+	stalled   bool
+	syncTime  time.Duration
+	handicaps map[GroupID]*replicapb.Handicap
+	standings standings
+	changedAt ticks // when it last came up or went down
 
 	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
 	unansweredSince ticks
@@ -51,14 +50,11 @@ func (h *Host) Up(node string) bool {
 
 func (p *peer) up() bool { return p.heard && p.hearsUs && !p.clogged }
 
-// fit reports whether the peer could lead.
-func (p *peer) fit() bool { return p.up() && !p.stalled }
-
 func (h *Host) peer(name string) *peer {
 	id := raftID(name)
 	p := h.peers[id]
 	if p == nil {
-		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor, handicaps: map[GroupID]uint32{}}
+		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor, handicaps: map[GroupID]*replicapb.Handicap{}}
 		h.peers[id] = p
 		h.peerList = append(h.peerList, p)
 	}
@@ -84,7 +80,7 @@ func (g *Group) meetPeers() {
 
 func (h *Host) tendPeers() {
 	if h.now%pulseEvery == 0 {
-		h.weighHandicaps()
+		h.reviewFitness()
 		h.reviewCurrency()
 	}
 	for _, p := range h.peerList {
@@ -115,8 +111,8 @@ func (p *peer) pulse() {
 	if p.address == (machine.Peer{}) {
 		return
 	}
-	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Resting: h.resting(), Farewell: h.closed}
-	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
+	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	pulse.SyncUs, pulse.Handicaps = uint32(h.syncTime.mean.Microseconds()), h.handicapsFor(p)
 	pulse.Clock = int64(h.m.Now())
 	if p.heard && !p.clogged {
 		pulse.Hears, pulse.Echo, pulse.Standings = p.life, int64(p.standings.clock), h.standingsFor(p)
@@ -142,10 +138,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	if pulse.Wanted {
 		p.askedUntil = h.now + wantedFor
 	}
-	if pulse.Stalled {
-		p.steadySince = h.now
-	}
-	p.turnaround, p.resting = time.Duration(pulse.TurnaroundUs)*time.Microsecond, pulse.Resting
+	p.syncTime = time.Duration(pulse.SyncUs) * time.Microsecond
 	p.hearHandicaps(pulse.Handicaps)
 	p.hearStandings(&pulse)
 	p.address, p.stalled = from.Peer, pulse.Stalled
@@ -192,7 +185,7 @@ func (p *peer) change(alter func()) {
 		return
 	}
 	h := p.host
-	p.steadySince = h.now
+	p.changedAt = h.now
 	h.m.Log().Debug("a peer changed", "peer", p.name, "up", p.up())
 	for _, g := range h.sorted {
 		switch {

@@ -21,8 +21,6 @@ const (
 	// leastRoomBytes is what a node must be able to write once it has started on its reserve.
 	leastRoomBytes = 1 << 20
 	reserveNote    = "This file holds room on the disk, for Homeport to start in should the disk fill. du shows how much.\n"
-	// onReserveHandicap outweighs any other, since such a leader refuses every client's write.
-	onReserveHandicap = 1 << 16
 )
 
 // reserve is touched by one probe of the disk at a time.

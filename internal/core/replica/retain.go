@@ -69,7 +69,7 @@ func (g *Group) neededBy(node string) (segment uint32, needed bool) {
 		g.lead.reached[node] = match
 	}
 	reached, p := g.lead.reached[node], g.host.peers[raftID(node)]
-	if p == nil || !p.up() && g.host.now-p.steadySince > awaitedFor || reached < g.log.head.BaseIndex || reached >= g.log.last().index {
+	if p == nil || !p.up() && g.host.now-p.changedAt > awaitedFor || reached < g.log.head.BaseIndex || reached >= g.log.last().index {
 		return 0, false
 	}
 	return g.log.slot(reached + 1).at.segment, true

@@ -695,12 +695,10 @@ type Pulse struct {
 	Stalled bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The sender is shutting down.
 	Farewell bool `protobuf:"varint,4,opt,name=farewell,proto3" json:"farewell,omitempty"`
-	// How long its syncs have lately taken to come back to its loop. Zero if it is idle.
-	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
+	// How long its syncs have lately taken. Zero if it is idle.
+	SyncUs uint32 `protobuf:"varint,5,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
 	// Of the groups that it shares with the receiver, those that it would lead badly.
 	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
-	// The sender has lately been much slower than a peer, and wants no leadership back yet.
-	Resting bool `protobuf:"varint,7,opt,name=resting,proto3" json:"resting,omitempty"`
 	// A reading of the sender's clock, and the latest of the receiver's that the sender has seen.
 	Clock int64 `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
@@ -768,9 +766,9 @@ func (x *Pulse) GetFarewell() bool {
 	return false
 }
 
-func (x *Pulse) GetTurnaroundUs() uint32 {
+func (x *Pulse) GetSyncUs() uint32 {
 	if x != nil {
-		return x.TurnaroundUs
+		return x.SyncUs
 	}
 	return 0
 }
@@ -780,13 +778,6 @@ func (x *Pulse) GetHandicaps() []*Handicap {
 		return x.Handicaps
 	}
 	return nil
-}
-
-func (x *Pulse) GetResting() bool {
-	if x != nil {
-		return x.Resting
-	}
-	return false
 }
 
 func (x *Pulse) GetClock() int64 {
@@ -906,10 +897,14 @@ func (x *Standing) GetMark() uint32 {
 	return 0
 }
 
+// Handicap is what makes a replica a poor leader. See succession.go.
 type Handicap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Points        uint32                 `protobuf:"varint,2,opt,name=points,proto3" json:"points,omitempty"`
+	LinkFaults    uint32                 `protobuf:"varint,2,opt,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
+	DiskFull      bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
+	Lagging       bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,11 +946,32 @@ func (x *Handicap) GetGroup() uint32 {
 	return 0
 }
 
-func (x *Handicap) GetPoints() uint32 {
+func (x *Handicap) GetLinkFaults() uint32 {
 	if x != nil {
-		return x.Points
+		return x.LinkFaults
 	}
 	return 0
+}
+
+func (x *Handicap) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Handicap) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *Handicap) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
 }
 
 // RollCall asks a node which of the sender's groups it follows.
@@ -2112,15 +2128,14 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
-	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xc8\x02\n" +
+	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xa2\x02\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
-	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
-	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
-	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x18\n" +
-	"\aresting\x18\a \x01(\bR\aresting\x12\x14\n" +
+	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12\x17\n" +
+	"\async_us\x18\x05 \x01(\rR\x06syncUs\x128\n" +
+	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
 	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\"\xa6\x01\n" +
@@ -2131,10 +2146,14 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x12\n" +
-	"\x04mark\x18\a \x01(\aR\x04mark\"8\n" +
+	"\x04mark\x18\a \x01(\aR\x04mark\"\x8c\x01\n" +
 	"\bHandicap\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06points\x18\x02 \x01(\rR\x06points\"\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
+	"\vlink_faults\x18\x02 \x01(\rR\n" +
+	"linkFaults\x12\x1b\n" +
+	"\tdisk_full\x18\x03 \x01(\bR\bdiskFull\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x18\n" +
+	"\alagging\x18\x05 \x01(\bR\alagging\"\n" +
 	"\n" +
 	"\bRollCall\":\n" +
 	"\n" +

@@ -213,8 +213,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.Wanted = m.Wanted
 	r.Stalled = m.Stalled
 	r.Farewell = m.Farewell
-	r.TurnaroundUs = m.TurnaroundUs
-	r.Resting = m.Resting
+	r.SyncUs = m.SyncUs
 	r.Clock = m.Clock
 	r.Echo = m.Echo
 	if rhs := m.Handicaps; rhs != nil {
@@ -275,7 +274,10 @@ func (m *Handicap) CloneVT() *Handicap {
 	}
 	r := new(Handicap)
 	r.Group = m.Group
-	r.Points = m.Points
+	r.LinkFaults = m.LinkFaults
+	r.DiskFull = m.DiskFull
+	r.Slow = m.Slow
+	r.Lagging = m.Lagging
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1332,16 +1334,6 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Resting {
-		i--
-		if m.Resting {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if len(m.Handicaps) > 0 {
 		for iNdEx := len(m.Handicaps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Handicaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1354,8 +1346,8 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.TurnaroundUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnaroundUs))
+	if m.SyncUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncUs))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1506,8 +1498,38 @@ func (m *Handicap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Points != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Points))
+	if m.Lagging {
+		i--
+		if m.Lagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.DiskFull {
+		i--
+		if m.DiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LinkFaults != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkFaults))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2781,17 +2803,14 @@ func (m *Pulse) SizeVT() (n int) {
 	if m.Farewell {
 		n += 2
 	}
-	if m.TurnaroundUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnaroundUs))
+	if m.SyncUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
 	}
 	if len(m.Handicaps) > 0 {
 		for _, e := range m.Handicaps {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Resting {
-		n += 2
 	}
 	if m.Clock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Clock))
@@ -2852,8 +2871,17 @@ func (m *Handicap) SizeVT() (n int) {
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
-	if m.Points != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Points))
+	if m.LinkFaults != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkFaults))
+	}
+	if m.DiskFull {
+		n += 2
+	}
+	if m.Slow {
+		n += 2
+	}
+	if m.Lagging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4899,9 +4927,9 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 			m.Farewell = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnaroundUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
 			}
-			m.TurnaroundUs = 0
+			m.SyncUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4911,7 +4939,7 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TurnaroundUs |= uint32(b&0x7F) << shift
+				m.SyncUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4950,26 +4978,6 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Resting = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
@@ -5303,9 +5311,9 @@ func (m *Handicap) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Points", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkFaults", wireType)
 			}
-			m.Points = 0
+			m.LinkFaults = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5315,11 +5323,71 @@ func (m *Handicap) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Points |= uint32(b&0x7F) << shift
+				m.LinkFaults |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskFull = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

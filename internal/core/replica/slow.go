@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Machines that are meant to be alike are not, and one that is three times slower than its cell makes the whole
+// cluster's slowest percent. A commit can do without a slow follower but not without its leader. So a node
+// that is much slower than a peer says so, which is part of its handicap (succession.go).
+//
+// It is judged by its syncs, without their wait for the loop. Every replica of a shard syncs the same entries, so
+// callers burden those alike, whereas they fill the leader's loop long before a follower's.
+const (
+	speedPeriod = second / 4
+	// A period with fewer syncs says nothing: the node is idle, or it is stalled and dealt with as such.
+	fewestSyncs  = 8
+	quietSyncing = 50 * time.Millisecond
+	// Slow is this much, and this many times a peer's.
+	slowSyncTime = 1500 * time.Microsecond
+	slowFactor   = 2.5
+	// A handover costs the group's writes more than a slow moment does, so slowness must last.
+	slowPatience = 2 * second
+	// A node looks faster once it leads nothing, so only leading again can show whether it has recovered. Under load
+	// each try costs two handovers a group, so it comes after minutes, and four times later after each relapse.
+	shortestRest = 4 * 60 * second
+	longestRest  = 16 * shortestRest
+	// A handover delays nobody in a quiet cell, so there a rest passes this many times faster: the shortest in 2 s.
+	quietHaste = 120
+	// probation is how long a successor must have been quick before any slowness counts as its own.
+	probation = 15 * second
+)
+
+// syncMean is a moving average of the time that syncs take. It is zero while there are few.
+type syncMean struct {
+	mean  time.Duration
+	sum   time.Duration
+	syncs int
+}
+
+func (t *syncMean) add(d time.Duration) { t.sum, t.syncs = t.sum+d, t.syncs+1 }
+
+// quiet reports whether the node has had little to sync in this period. Few syncs alone do not show that,
+// since a very slow node has time for only a few.
+func (t *syncMean) quiet() bool { return t.syncs < fewestSyncs && t.sum < quietSyncing }
+
+func (t *syncMean) endPeriod() {
+	mean := time.Duration(0)
+	if t.syncs >= fewestSyncs {
+		// It starts from the first period's, or a node too slow for many syncs would look fast after each lull.
+		latest := t.sum / time.Duration(t.syncs)
+		mean = (3*cmp.Or(t.mean, latest) + latest) / 4
+	}
+	*t = syncMean{mean: mean}
+}
+
+// respite is the time for which a node that was slow as a leader goes on saying so.
+type respite struct {
+	// left counts down from length, and on below zero once the rest is over.
+	left, length ticks
+	slowFor      ticks
+	// burdenedUntil is how long slowness is put down to the groups that a slow peer has handed over.
+	burdenedUntil ticks
+}
+
+func (r *respite) pass(d ticks) { r.left -= d }
+
+// extend starts a rest, or starts the present one again. A node relapses if it was well for less time than it last rested.
+func (r *respite) extend() {
+	if r.left <= 0 {
+		relapsed := -r.left < r.length
+		r.length = min(4*r.length, longestRest)
+		if !relapsed {
+			r.length = shortestRest
+		}
+	}
+	r.left = r.length
+}
+
+func (h *Host) resting() bool { return h.respite.left > 0 }
+
+func (h *Host) slow() bool { return h.resting() || h.respite.slowFor >= slowPatience }
+
+// noteHandOver notes that a peer has handed this node the group.
+func (g *Group) noteHandOver(from *peer) {
+	if g.candidateOn(from).slow {
+		g.host.respite.burdenedUntil = g.host.now + probation
+	}
+}
+
+// watchSpeed runs once a tick.
+func (h *Host) watchSpeed() {
+	if h.now%speedPeriod != 0 {
+		return
+	}
+	r := &h.respite
+	r.pass(speedPeriod)
+	if h.resting() && h.syncTime.quiet() {
+		r.pass(min(r.left, quietHaste*speedPeriod))
+	}
+	h.syncTime.endPeriod()
+	h.turnaround.endPeriod()
+	h.proposed = proposalCount{lastPeriod: h.proposed.thisPeriod}
+	switch {
+	case h.syncTime.mean <= slowSyncTime || !slices.ContainsFunc(h.sorted, (*Group).hasMuchFasterVoter):
+		r.slowFor = 0
+	case h.now < r.burdenedUntil:
+		// Where cores are short, even syncs may be slowest on whichever node leads. If a hands its groups to b, then b soon finds
+		// c much faster, and c would find the same of a. Slowness that came with the groups would go with them, so they stay.
+		r.burdenedUntil = h.now + probation
+	default:
+		r.slowFor += speedPeriod
+		if h.resting() || h.slow() && slices.ContainsFunc(h.sorted, (*Group).leadsShard) {
+			r.extend()
+		}
+	}
+}
+
+func (g *Group) leadsShard() bool { return g.lead != nil && g.id != DirectoryGroup }
+
+// hasMuchFasterVoter leaves out the directory, whose replicas may be in different cells and so have different loads.
+func (g *Group) hasMuchFasterVoter() bool {
+	return g.id != DirectoryGroup && slices.ContainsFunc(g.placedVoters(), func(p *peer) bool {
+		c := g.candidateOn(p)
+		return !c.unable && !c.slow && p.syncTime > 0 && float64(g.host.syncTime.mean) > slowFactor*float64(p.syncTime)
+	})
+}
