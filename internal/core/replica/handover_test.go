@@ -37,6 +37,14 @@ func TestALeaderWhoseLoopIsFullKeepsItsGroups(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseCoresAreFullKeepsItsGroups(t *testing.T) {
+	c := oneLeader(t, 4)
+	c.node("a").m.Slowness = 15 * time.Millisecond // its work waits for anything up to this before it starts
+	if elections := c.keepBusy(20 * time.Second); elections != 0 {
+		t.Fatalf("there were %d elections", elections)
+	}
+}
+
 func TestAFaultThatKeepsComingBackMovesLeadershipLessAndLess(t *testing.T) {
 	c := running(t, 3, 1)
 	var elections uint64

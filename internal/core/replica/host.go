@@ -54,18 +54,17 @@ type Host struct {
 	config Config
 	name   string
 
-	folder    *folder
-	reserve   *reserve
-	store     *keyspace.Store
-	logs      *logStore
-	syncer    syncer
-	watermark watermark
-	// syncTime ends when the disk is done, and turnaround when the loop has heard so.
-	syncTime, turnaround syncMean
-	rounds               *machine.Throttle
-	proposing            []*Group // in the next round
-	proposed             proposalCount
-	respite              respite
+	folder     *folder
+	reserve    *reserve
+	store      *keyspace.Store
+	logs       *logStore
+	syncer     syncer
+	watermark  watermark
+	turnaround turnaround
+	rounds     *machine.Throttle
+	proposing  []*Group // in the next round
+	proposed   proposalCount
+	respite    respite
 
 	saving     bool
 	compacting bool

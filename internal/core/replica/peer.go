@@ -23,13 +23,13 @@ type peer struct {
 	address machine.Peer
 	life    uint64
 
-	heard     bool // lately
-	hearsUs   bool
-	stalled   bool
-	syncTime  time.Duration
-	handicaps map[GroupID]*replicapb.Handicap
-	standings standings
-	changedAt ticks // when it last came up or went down
+	heard      bool // lately
+	hearsUs    bool
+	stalled    bool
+	turnaround time.Duration
+	handicaps  map[GroupID]*replicapb.Handicap
+	standings  standings
+	changedAt  ticks // when it last came up or went down
 
 	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
 	unansweredSince ticks
@@ -112,7 +112,7 @@ func (p *peer) pulse() {
 		return
 	}
 	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
-	pulse.SyncUs, pulse.Handicaps = uint32(h.syncTime.mean.Microseconds()), h.handicapsFor(p)
+	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	pulse.Clock = int64(h.m.Now())
 	if p.heard && !p.clogged {
 		pulse.Hears, pulse.Echo, pulse.Standings = p.life, int64(p.standings.clock), h.standingsFor(p)
@@ -138,7 +138,7 @@ func (h *Host) receivePulse(from machine.Sender, body []byte) {
 	if pulse.Wanted {
 		p.askedUntil = h.now + wantedFor
 	}
-	p.syncTime = time.Duration(pulse.SyncUs) * time.Microsecond
+	p.turnaround = time.Duration(pulse.TurnaroundUs) * time.Microsecond
 	p.hearHandicaps(pulse.Handicaps)
 	p.hearStandings(&pulse)
 	p.address, p.stalled = from.Peer, pulse.Stalled

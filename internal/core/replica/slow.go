@@ -10,8 +10,9 @@ import (
 // cluster's slowest percent. A commit can do without a slow follower but not without its leader. So a node
 // that is much slower than a peer says so, which is part of its handicap (succession.go).
 //
-// It is judged by its syncs, without their wait for the loop. Every replica of a shard syncs the same entries, so
-// callers burden those alike, whereas they fill the leader's loop long before a follower's.
+// Callers must not be able to make a node say so. Their load falls mostly on the leader, and wherever its time is measured,
+// the mean includes waiting for a core or for the loop. But load delays most syncs, whereas a slow disk delays all of them.
+// So a node is slow only if even its quickest sync takes much longer than a peer's do on average.
 const (
 	speedPeriod = second / 4
 	// A period with fewer syncs says nothing: the node is idle, or it is stalled and dealt with as such.
@@ -32,27 +33,35 @@ const (
 	probation = 15 * second
 )
 
-// syncMean is a moving average of the time that syncs take. It is zero while there are few.
-type syncMean struct {
-	mean  time.Duration
-	sum   time.Duration
-	syncs int
+// turnaround is how long a sync takes to come back to the loop.
+type turnaround struct {
+	mean time.Duration // a moving average, and zero while there are few syncs
+
+	// Of this period.
+	sum      time.Duration
+	syncs    int
+	quickest time.Duration // without its wait for the loop
 }
 
-func (t *syncMean) add(d time.Duration) { t.sum, t.syncs = t.sum+d, t.syncs+1 }
+func (t *turnaround) add(atDisk, whole time.Duration) {
+	if t.syncs == 0 || atDisk < t.quickest {
+		t.quickest = atDisk
+	}
+	t.sum, t.syncs = t.sum+whole, t.syncs+1
+}
 
 // quiet reports whether the node has had little to sync in this period. Few syncs alone do not show that,
 // since a very slow node has time for only a few.
-func (t *syncMean) quiet() bool { return t.syncs < fewestSyncs && t.sum < quietSyncing }
+func (t *turnaround) quiet() bool { return t.syncs < fewestSyncs && t.sum < quietSyncing }
 
-func (t *syncMean) endPeriod() {
+func (t *turnaround) endPeriod() {
 	mean := time.Duration(0)
 	if t.syncs >= fewestSyncs {
 		// It starts from the first period's, or a node too slow for many syncs would look fast after each lull.
 		latest := t.sum / time.Duration(t.syncs)
 		mean = (3*cmp.Or(t.mean, latest) + latest) / 4
 	}
-	*t = syncMean{mean: mean}
+	*t = turnaround{mean: mean}
 }
 
 // respite is the time for which a node that was slow as a leader goes on saying so.
@@ -96,17 +105,17 @@ func (h *Host) watchSpeed() {
 	}
 	r := &h.respite
 	r.pass(speedPeriod)
-	if h.resting() && h.syncTime.quiet() {
+	if h.resting() && h.turnaround.quiet() {
 		r.pass(min(r.left, quietHaste*speedPeriod))
 	}
-	h.syncTime.endPeriod()
+	outpaced := h.outpaced()
 	h.turnaround.endPeriod()
 	h.proposed = proposalCount{lastPeriod: h.proposed.thisPeriod}
 	switch {
-	case h.syncTime.mean <= slowSyncTime || !slices.ContainsFunc(h.sorted, (*Group).hasMuchFasterVoter):
+	case !outpaced:
 		r.slowFor = 0
 	case h.now < r.burdenedUntil:
-		// Where cores are short, even syncs may be slowest on whichever node leads. If a hands its groups to b, then b soon finds
+		// On some machines every sync may be slowest on whichever node leads. If a hands its groups to b, then b soon finds
 		// c much faster, and c would find the same of a. Slowness that came with the groups would go with them, so they stay.
 		r.burdenedUntil = h.now + probation
 	default:
@@ -119,10 +128,14 @@ func (h *Host) watchSpeed() {
 
 func (g *Group) leadsShard() bool { return g.lead != nil && g.id != DirectoryGroup }
 
-// hasMuchFasterVoter leaves out the directory, whose replicas may be in different cells and so have different loads.
-func (g *Group) hasMuchFasterVoter() bool {
-	return g.id != DirectoryGroup && slices.ContainsFunc(g.placedVoters(), func(p *peer) bool {
-		c := g.candidateOn(p)
-		return !c.unable && !c.slow && p.syncTime > 0 && float64(g.host.syncTime.mean) > slowFactor*float64(p.syncTime)
+// outpaced reports whether, in this period, a voter of one of the node's shards has been much faster. The directory's
+// voters do not count, since they may be in other cells.
+func (h *Host) outpaced() bool {
+	ours := h.turnaround.quickest
+	return h.turnaround.syncs >= fewestSyncs && ours > slowSyncTime && slices.ContainsFunc(h.sorted, func(g *Group) bool {
+		return g.id != DirectoryGroup && slices.ContainsFunc(g.placedVoters(), func(p *peer) bool {
+			c := g.candidateOn(p)
+			return !c.unable && !c.slow && p.turnaround > 0 && float64(ours) > slowFactor*float64(p.turnaround)
+		})
 	})
 }

@@ -104,8 +104,7 @@ func (s *syncer) start() {
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
 		s.judge(ended.Sub(began))
 		turnaround := h.m.Now().Sub(began)
-		h.syncTime.add(ended.Sub(began))
-		h.turnaround.add(turnaround)
+		h.turnaround.add(ended.Sub(began), turnaround)
 		h.m.Observe(machine.StageSync, turnaround)
 		s.release()
 		h.turnSoon()

@@ -695,8 +695,8 @@ type Pulse struct {
 	Stalled bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The sender is shutting down.
 	Farewell bool `protobuf:"varint,4,opt,name=farewell,proto3" json:"farewell,omitempty"`
-	// How long its syncs have lately taken. Zero if it is idle.
-	SyncUs uint32 `protobuf:"varint,5,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// How long its syncs have lately taken to come back to its loop. Zero if it is idle.
+	TurnaroundUs uint32 `protobuf:"varint,5,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Of the groups that it shares with the receiver, those that it would lead badly.
 	Handicaps []*Handicap `protobuf:"bytes,6,rep,name=handicaps,proto3" json:"handicaps,omitempty"`
 	// A reading of the sender's clock, and the latest of the receiver's that the sender has seen.
@@ -766,9 +766,9 @@ func (x *Pulse) GetFarewell() bool {
 	return false
 }
 
-func (x *Pulse) GetSyncUs() uint32 {
+func (x *Pulse) GetTurnaroundUs() uint32 {
 	if x != nil {
-		return x.SyncUs
+		return x.TurnaroundUs
 	}
 	return 0
 }
@@ -2128,13 +2128,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x12)\n" +
-	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xa2\x02\n" +
+	"\x10roster_announced\x18\x11 \x01(\bR\x0frosterAnnounced\"\xae\x02\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x1a\n" +
-	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12\x17\n" +
-	"\async_us\x18\x05 \x01(\rR\x06syncUs\x128\n" +
+	"\bfarewell\x18\x04 \x01(\bR\bfarewell\x12#\n" +
+	"\rturnaround_us\x18\x05 \x01(\rR\fturnaroundUs\x128\n" +
 	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +

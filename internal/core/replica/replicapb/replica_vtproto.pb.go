@@ -213,7 +213,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.Wanted = m.Wanted
 	r.Stalled = m.Stalled
 	r.Farewell = m.Farewell
-	r.SyncUs = m.SyncUs
+	r.TurnaroundUs = m.TurnaroundUs
 	r.Clock = m.Clock
 	r.Echo = m.Echo
 	if rhs := m.Handicaps; rhs != nil {
@@ -1346,8 +1346,8 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.SyncUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncUs))
+	if m.TurnaroundUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnaroundUs))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2803,8 +2803,8 @@ func (m *Pulse) SizeVT() (n int) {
 	if m.Farewell {
 		n += 2
 	}
-	if m.SyncUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
+	if m.TurnaroundUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnaroundUs))
 	}
 	if len(m.Handicaps) > 0 {
 		for _, e := range m.Handicaps {
@@ -4927,9 +4927,9 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 			m.Farewell = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnaroundUs", wireType)
 			}
-			m.SyncUs = 0
+			m.TurnaroundUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4939,7 +4939,7 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SyncUs |= uint32(b&0x7F) << shift
+				m.TurnaroundUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
