@@ -164,8 +164,12 @@ func strandedShowCommand() *cobra.Command {
 
 func describeStranded(w *pb.StrandedWrite) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
-		w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
+	if w.OutcomeUnknown {
+		fmt.Fprintf(&text, "%s: sent %s, and rescued from a damaged log; its client may have been refused\n", w.Tenant, moment(w.WrittenUnixMs))
+	} else {
+		fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
+			w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
+	}
 	show := func(document []byte, omitted bool) string {
 		if omitted {
 			return "(too large to show)"
@@ -182,6 +186,11 @@ func describeStranded(w *pb.StrandedWrite) string {
 		}
 		fmt.Fprintf(&text, "\n  %s\n    before    %s\n    stranded  %s\n    current   %s\n",
 			op.Key, before, show(op.Value, false), show(op.Current, w.CurrentOmitted))
+		if op.IfAbsent {
+			text.WriteString("    only if   there is no record\n")
+		} else if op.IfMatch != "" {
+			fmt.Fprintf(&text, "    only if   the ETag is %s\n", op.IfMatch)
+		}
 	}
 	switch {
 	case w.State != reconcile.Open:

@@ -319,6 +319,8 @@ type StrandedWrite struct {
 	// These documents were too large to show, so no op has one.
 	BeforeOmitted  bool `protobuf:"varint,18,opt,name=before_omitted,json=beforeOmitted,proto3" json:"before_omitted,omitempty"`
 	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
+	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.
+	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -486,13 +488,23 @@ func (x *StrandedWrite) GetCurrentOmitted() bool {
 	return false
 }
 
+func (x *StrandedWrite) GetOutcomeUnknown() bool {
+	if x != nil {
+		return x.OutcomeUnknown
+	}
+	return false
+}
+
 // StrandedOp holds three documents. An empty one is absent.
 type StrandedOp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Before        []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Current       []byte                 `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Before  []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Current []byte                 `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	// The conditions that the client set, if the outcome is unknown. A replay does not check them.
+	IfMatch       string `protobuf:"bytes,5,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfAbsent      bool   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +565,20 @@ func (x *StrandedOp) GetCurrent() []byte {
 		return x.Current
 	}
 	return nil
+}
+
+func (x *StrandedOp) GetIfMatch() string {
+	if x != nil {
+		return x.IfMatch
+	}
+	return ""
+}
+
+func (x *StrandedOp) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
 }
 
 // ListStrandedRequest pages through the ledger. A tenant's items come in the order they were written.
@@ -3518,7 +3544,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x94\x05\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xbd\x05\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3540,13 +3566,16 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x10 \x01(\tR\x04kind\x12'\n" +
 	"\x04home\x18\x11 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12%\n" +
 	"\x0ebefore_omitted\x18\x12 \x01(\bR\rbeforeOmitted\x12'\n" +
-	"\x0fcurrent_omitted\x18\x13 \x01(\bR\x0ecurrentOmitted\"f\n" +
+	"\x0fcurrent_omitted\x18\x13 \x01(\bR\x0ecurrentOmitted\x12'\n" +
+	"\x0foutcome_unknown\x18\x14 \x01(\bR\x0eoutcomeUnknown\"\x9e\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\acurrent\x18\x04 \x01(\fR\acurrent\"\xa1\x01\n" +
+	"\acurrent\x18\x04 \x01(\fR\acurrent\x12\x19\n" +
+	"\bif_match\x18\x05 \x01(\tR\aifMatch\x12\x1b\n" +
+	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\"\xa1\x01\n" +
 	"\x13ListStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x16\n" +

@@ -117,7 +117,7 @@ func (j *applyJob) run() {
 	j.began = m.Now()
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
-		Heeded: j.applied.Heeded, Marker: j.applied.Marker,
+		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -131,6 +131,9 @@ func (j *applyJob) run() {
 
 // take counts a Raft entry as applied, and yields what it holds for the state machine.
 func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
+	if e.GetTerm() != j.applied.Term {
+		endTerm(j.applied)
+	}
 	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
 	if nonce := nonceIn(e, kindMarker); j.meetsMarker(position{e.GetTerm(), e.GetIndex()}, nonce != 0) {
 		return !j.diverged && yield(Entry{Reassembled: nonce})
@@ -162,6 +165,9 @@ func (j *applyJob) finish() {
 		return
 	}
 	before := g.roster()
+	if lastMark(j.applied.Lineage) != lastMark(g.applied.Lineage) {
+		g.log.saveHeadWith(j.applied)
+	}
 	g.applied = j.applied
 	if g.roster() != before && g.node != nil {
 		g.switchRoster(before)

@@ -36,15 +36,18 @@ type cluster struct {
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
 	// told has, by group, when each value was acknowledged, and when each Lossy Restart was first applied.
-	told       []map[string]time.Duration
-	mayForget  bool   // then the history is whatever the last leader holds
-	lazy       bool   // lists write their values only when they are told to settle
-	rereads    bool   // lists read an earlier value for each that they add
-	tolerant   bool   // lists load although some of their values are damaged
-	ballast    []byte // lists store it beside each value that they add
-	vouchAfter time.Duration
-	written    int
-	messages   map[machine.Topic]int
+	told      []map[string]time.Duration
+	mayForget bool   // then the history is whatever the last leader holds
+	lazy      bool   // lists write their values only when they are told to settle
+	rereads   bool   // lists read an earlier value for each that they add
+	tolerant  bool   // lists load although some of their values are damaged
+	ballast   []byte // lists store it beside each value that they add
+	// rescued has the values that a leader has taken in after they were given up. It takes none while rescuesWait is set.
+	rescued     []string
+	rescuesWait bool
+	vouchAfter  time.Duration
+	written     int
+	messages    map[machine.Topic]int
 }
 
 type node struct {
@@ -66,7 +69,6 @@ type node struct {
 	watermark [WatermarkBytes]byte
 	// logSyncError, if set, is the end of every sync of its log.
 	logSyncError error
-	givenUpError error
 	// unreadable, if set, says which of its files fail every read.
 	unreadable func(path string) bool
 }
@@ -447,6 +449,23 @@ func (l *list) Changed(s Status) {
 	if owed := l.node.owed[l.group.ID()]; s.Ready && l.length < owed && !l.cluster.mayForget {
 		l.cluster.t.Errorf("at %v, %s is ready with %d values of %d\n%s", l.cluster.Now(), l.node.name, l.length, owed, l.cluster)
 	}
+}
+
+func (l *list) Extract(proposals []Proposal) (writes [][]byte, _ error) {
+	for _, p := range proposals {
+		writes = append(writes, p.Data)
+	}
+	return writes, nil
+}
+
+func (l *list) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
+	c := l.cluster
+	for _, value := range writes {
+		if !c.rescuesWait && !slices.Contains(c.rescued, string(value)) {
+			c.rescued = append(c.rescued, string(value))
+		}
+	}
+	done(!c.rescuesWait, false)
 }
 
 func (l *list) Close() { delete(l.node.lists, l.group.ID()) }

@@ -88,9 +88,6 @@ func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.App
 			c.applied = &replicapb.Applied{Index: c.log.head.BaseIndex, Term: c.log.head.BaseTerm}
 			c.applied.Roster, c.applied.Lineage = c.log.state.GetRoster(), c.log.state.GetLineage()
 		}
-		if c.applied.Index < c.log.head.BaseIndex {
-			c.log.keepOrphans()
-		}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
 		if c.shortened = c.log.last().index < last; c.shortened {

@@ -15,7 +15,7 @@ var errAbandoned = errors.New("the group has left its history behind")
 //
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
-// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (rebuild.go).
+// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go).
 func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced(), false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.
@@ -41,7 +41,11 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	g.publish()
 
 	forked := g.log.head.Forked && !g.unplaced()
-	g.log.erase(forked)
+	if !g.unplaced() {
+		g.log.keep(replaced, &fragment{slots: g.log.slots})
+	}
+	keepHead := forked || len(g.log.head.Kept) > 0 && !g.unplaced()
+	g.log.erase(keepHead)
 	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {
 		next.log.head.Abandoned, finish = true, g.keys.Save
@@ -49,8 +53,10 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	if next.log.head.CaughtUp = caughtUp; caughtUp {
 		next.log.adoptTerm(g.term())
 	}
-	next.log.head.Forked = forked
-	inherits := keepKeys || caughtUp || forked
+	if keepHead {
+		next.log.head.Forked, next.log.head.Kept = forked, g.log.head.Kept
+	}
+	inherits := keepKeys || caughtUp || keepHead
 	if inherits {
 		next.log.saveHeadWith(next.applied)
 	}

@@ -14,17 +14,16 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 8
+const diskFormat = 9
 
 // What the data folder holds.
 const (
-	lockFile      = "LOCK"
-	identityFile  = "IDENTITY"
-	reserveFile   = "RESERVE"
-	givenUpFolder = "given-up"    // see givenup.go
-	diskNameFile  = "copies/NAME" // see watermark.go
-	storeFolder   = "copies/store"
-	logFolder     = "copies/log"
+	lockFile     = "LOCK"
+	identityFile = "IDENTITY"
+	reserveFile  = "RESERVE"
+	diskNameFile = "copies/NAME" // see watermark.go
+	storeFolder  = "copies/store"
+	logFolder    = "copies/log"
 )
 
 // identity says whose a data folder is.

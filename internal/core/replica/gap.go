@@ -20,6 +20,7 @@ import (
 //
 // The others may have the gap's entries only in their checkpoints, and then it cannot be filled. But this replica may have
 // the only copy of the last entries beyond it. So it sends those along, and a replica whose log they carry on takes them.
+// What is still beyond a gap after that is given up, and its writes go to the ledger (rescue.go).
 
 // fragment is consecutive entries of a log.
 type fragment struct {
@@ -96,7 +97,7 @@ func (l *raftLog) join() {
 // memory, and reports whether none is missing. One that could not be read makes a gap.
 func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool) {
 	if applied.Index < l.head.BaseIndex {
-		l.restartAt(applied)
+		l.alignWith(applied)
 		return false
 	}
 	all := l.from(max(min(older.first, applied.Index+1), l.head.BaseIndex+1))
@@ -117,14 +118,12 @@ func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool)
 	}
 	l.slots = l.slots[:len(l.slots)-len(unapplied.slots)+kept]
 	l.head.Commit = min(l.head.Commit, l.last().index)
-	for _, f := range l.fragments {
-		pieces = append(pieces, f.readable()...)
-	}
-	l.fragments = pieces
+	l.fragments = append(pieces, readable(l.fragments)...)
+	l.keepFragments()
 	return kept == len(unapplied.slots)
 }
 
-// readAtStart reads what load needs, and the fragments, whose segments may be retired while they wait. It blocks.
+// readAtStart reads what load needs, and the fragments. It blocks.
 func (l *raftLog) readAtStart(applied uint64) (unapplied *fragment) {
 	unapplied = l.from(applied + 1)
 	l.store.reader().fill(append([]*fragment{unapplied}, l.fragments...)...)
@@ -167,6 +166,13 @@ func (f *fragment) readable() (pieces []*fragment) {
 	return pieces
 }
 
+func readable(fragments []*fragment) (pieces []*fragment) {
+	for _, f := range fragments {
+		pieces = append(pieces, f.readable()...)
+	}
+	return pieces
+}
+
 func (l *raftLog) hasGap() bool { return len(l.fragments) > 0 }
 
 // gapSearch is how far a replica has come in asking for what lies before its first fragment.
@@ -203,6 +209,13 @@ func (g *Group) fillGap() {
 	}
 }
 
+// dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
+func (g *Group) dropFragment(f *fragment) {
+	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
+	g.gapSearch = gapSearch{turn: g.gapSearch.turn}
+	g.log.giveUp(f)
+}
+
 // tail encodes as many of the last entries as one message may carry.
 func (f *fragment) tail() (first uint64, encoded [][]byte) {
 	n := len(f.entries)
@@ -237,6 +250,7 @@ func (g *Group) adoptTail(f *fragment) {
 	if l := g.log; f != nil && !g.compared && !g.installing && l.last().before(f.last()) && l.continuation(f) != 0 {
 		l.fragments = append(l.fragments, f)
 		l.join()
+		l.keepFragments()
 	}
 }
 
@@ -264,6 +278,7 @@ func (g *Group) extendFragment(from string, f, found *fragment) {
 	f.termBefore, g.gapSearch = found.termBefore, gapSearch{turn: g.gapSearch.turn}
 	g.log.join()
 	g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
+	g.log.keepFragments()
 	if !g.log.hasGap() {
 		g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
 	}
@@ -275,22 +290,28 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		answer(&replicapb.GapReply{})
 		return
 	}
+	if len(request.GivenUp) > 0 {
+		g.answerRescue(request.GivenUp, answer)
+		return
+	}
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
-	scraps := g.log.scraps
+	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
 	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
 		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
-		found = g.log.leadingUpTo(position{request.Term, request.Index}, request.TermBefore, request.Commit)
+		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)
 	}
-	if request.Mark == 0 || slices.Contains(g.log.state.GetLineage(), request.Mark) { // the history that the orphans are of
-		found = append(found, leadingUpTo(g.log.orphans, position{request.Term, request.Index}, request.TermBefore, request.Commit)...)
+	if g.sound {
+		kept = l.keptEntries() // the group has gone on, perhaps in the same terms
 	}
 	h.offLoop(func() error {
 		reader.fill(found...)
-		for _, f := range found {
-			for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
-				reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
-				reply.TermBefore = f.termFollowedBy(f.first + uint64(i))
+		supply(reply, found)
+		for k, found := range kept {
+			if len(reply.Entries) > 0 {
+				break
+			} else if ofHistory(request.Mark, k, found) {
+				supply(reply, leadingUpTo(found, request))
 			}
 		}
 		if len(reply.Entries) == 0 {
@@ -302,12 +323,19 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	}, func(error) { answer(reply) })
 }
 
-// leadingUpTo returns copies of what the log and its fragments have just before an entry and after an index, up to a reply's worth.
-func (l *raftLog) leadingUpTo(next position, termBefore, after uint64) []*fragment {
-	return leadingUpTo(slices.Concat([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments, l.abandoned), next, termBefore, after)
+// supply fills a reply with the longest run of entries that some fragments have between them. They all end at the same index.
+func supply(reply *replicapb.GapReply, found []*fragment) {
+	for _, f := range found {
+		for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
+			reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
+			reply.TermBefore = f.termFollowedBy(f.first + uint64(i))
+		}
+	}
 }
 
-func leadingUpTo(fragments []*fragment, next position, termBefore, after uint64) (found []*fragment) {
+// leadingUpTo returns copies of what some fragments have of the asker's gap, back from its end, up to a reply's worth.
+func leadingUpTo(fragments []*fragment, gap *replicapb.GapRequest) (found []*fragment) {
+	next, termBefore, after := position{gap.Term, gap.Index}, gap.TermBefore, gap.Commit
 	for _, f := range fragments {
 		// Entries of one term are all one leader's, so the one before will also do if it is of that term.
 		// So will one of the term that the asker knows it to have.
@@ -325,14 +353,11 @@ func leadingUpTo(fragments []*fragment, next position, termBefore, after uint64)
 	return found
 }
 
-// keepOrphans remembers where the entries of a log that was just opened are, before they are dropped for want of a store
-// to apply them to. They may be the only ones that can fill another replica's gap.
-func (l *raftLog) keepOrphans() {
-	l.orphans = []*fragment{l.from(l.head.BaseIndex + 1)}
-	for _, f := range l.fragments {
-		l.orphans = append(l.orphans, &fragment{f.first, f.slots, make([]*raftpb.Entry, len(f.slots)), f.termBefore})
+func entriesOf(fragments []*fragment) (entries []*raftpb.Entry) {
+	for _, f := range fragments {
+		entries = append(entries, f.entries...)
 	}
-	l.store.keepErased(l.id, l.orphans...)
+	return entries
 }
 
 // from returns a copy of the log from an index on, with the entries that are in memory.

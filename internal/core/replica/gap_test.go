@@ -1,12 +1,7 @@
 package replica
 
 import (
-	"bytes"
-	"encoding/json"
-	"log/slog"
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -38,52 +33,119 @@ func loseAnEntry(c *cluster, whileDown func()) (later []string) {
 	return later
 }
 
-// wantGivenUp checks that a node has one file of entries that it gave up, with these values, and returns its path.
-func (n *node) wantGivenUp(t *testing.T, want []string) string {
-	t.Helper()
-	paths := n.files(t, "given-up", "")
-	var got []string
-	for line := range bytes.Lines(n.file(t, paths[0])) {
-		var entry struct{ Data []byte }
-		if err := json.Unmarshal(line, &entry); err != nil {
+// wantRescued checks that the group has taken in exactly these values, and that no node then keeps a retired segment for them.
+func (c *cluster) wantRescued(want []string) {
+	c.t.Helper()
+	c.settle()
+	c.Run(5 * time.Second)
+	if !slices.Equal(c.rescued, want) {
+		c.t.Fatalf("the group has rescued %q, want %q", c.rescued, want)
+	}
+	for _, n := range c.nodes {
+		if files, logs := len(n.files(c.t, logFolder, ".log")), n.host.logs; files > len(logs.segments)+spareSegments || len(logs.retired) > 0 {
+			c.t.Fatalf("%s has %d files for %d segments", n.name, files, len(logs.segments))
+		}
+	}
+}
+
+func TestEntriesAfterOneThatIsLostEverywhereAreRescued(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.wantRescued(loseAnEntry(c, func() {}))
+}
+
+func TestEntriesThatAreGivenUpStayOnDiskUntilTheyAreRescued(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	later := loseAnEntry(c, func() { c.rescuesWait = true })
+	for range 2 {
+		c.powerCycle(func() {})
+		c.write(300)
+	}
+	for _, n := range c.nodes {
+		if logs := n.host.logs; logs.lastGap != 0 || len(logs.retired) == 0 || len(logs.retired) > 3 {
+			t.Fatalf("%s finds a gap in segment %d, and keeps %d segments", n.name, logs.lastGap, len(logs.retired))
+		}
+	}
+	c.rescuesWait = false
+	c.wantRescued(later)
+}
+
+func TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	later := loseAnEntry(c, func() { c.rescuesWait = true })
+	for _, name := range []string{"d", "e", "f"} {
+		c.nodes = append(c.nodes, &node{name: name, disk: memfs.NewCrashable()})
+		c.start(c.node(name))
+	}
+	for _, placement := range [][]string{{"d", "b", "c"}, {"d", "e", "c"}, {"d", "e", "f"}} {
+		c.place(0, placement...)
+		c.Run(10 * time.Second)
+	}
+	c.rescuesWait = false
+	c.wantRescued(later)
+}
+
+// a's log cannot be filled, since the others have trimmed the entry. But they have all that came after it.
+func TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	c.checkpoint()
+	c.write(1)
+	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).at, a.host.logs.path
+	c.write(3)
+	c.settle()
+	c.kill(a)
+	a.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
+	c.write(300)
+	c.powerCycle(func() {})
+	c.wantRescued(nil)
+}
+
+// Only a has the last entries. They lie beyond a gap that only b can fill, and b is away while a's segments are retired.
+func TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess(t *testing.T) {
+	c := running(t, 3, 1)
+	a, b, behind := c.node("a"), c.node("b"), c.node("c")
+	c.checkpoint()
+	c.kill(behind)
+	c.write(1)
+	at, path := a.lists[0].group.log.slot(a.lists[0].group.log.last().index).at, a.host.logs.path
+	c.Run(time.Second)
+	old := b.copyOfDisk()
+	c.write(3)
+	c.kill(a, b)
+	b.disk = old
+	a.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
+	for range 2 * mostSegments { // each start begins one
+		c.start(a)
+		c.Run(300 * time.Millisecond)
+		c.kill(a)
+	}
+	c.start(c.nodes...)
+	c.mended()
+}
+
+// Only a's log has one of the entries, its store is gone, and it starts twice before b asks.
+func TestALogThatItsStoreIsTooOldForFillsGapsAfterARestart(t *testing.T) {
+	c := stored(t, 1)
+	a := c.node("a")
+	c.isolate(c.node("c"))
+	for c.write(1); len(c.history[0][len(c.history[0])-1]) < 100; {
+		c.write(1)
+	}
+	place := len(c.history[0]) - 1
+	c.write(1)
+	c.powerCycle(func() {
+		if err := a.disk.RemoveAll("/data/" + storeFolder); err != nil {
 			t.Fatal(err)
 		}
-		got = append(got, string(entry.Data))
-	}
-	if len(paths) != 1 || !slices.EqualFunc(got, want, strings.Contains) {
-		t.Fatalf("%s has %v with %q, want %q", n.name, paths, got, want)
-	}
-	return paths[0]
-}
-
-func TestEntriesAfterOneThatIsLostEverywhereStayOnDisk(t *testing.T) {
-	c := newCluster(t, 1, 3, 1)
-	var said bytes.Buffer
-	c.Logs = slog.NewTextHandler(&said, nil)
-	later := loseAnEntry(c, func() {})
-	c.powerCycle(func() {})
-	c.settle()
-	for _, n := range c.nodes {
-		if path := n.wantGivenUp(t, later); !strings.Contains(said.String(), path) {
-			t.Fatalf("no node has named %s", path)
-		}
-	}
-}
-
-func TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom(t *testing.T) {
-	c := newCluster(t, 1, 3, 1)
-	later := loseAnEntry(c, func() {
-		for _, n := range c.nodes {
-			n.givenUpError = syscall.ENOSPC
+		c.spoilValue(c.node("b"), logFolder, 0, place)
+		for range 2 * mostSegments {
+			c.start(a)
+			c.Run(300 * time.Millisecond)
+			c.kill(a)
 		}
 	})
-	for _, n := range c.nodes {
-		n.givenUpError = nil
-	}
-	c.Run(time.Minute)
-	for _, n := range c.nodes {
-		n.wantGivenUp(t, later)
-	}
+	c.heal()
+	c.mended()
 }
 
 func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {

@@ -50,6 +50,7 @@ type Group struct {
 	promised   position          // see void.go
 	repair     repair
 	gapSearch  gapSearch
+	rescue     rescue
 
 	troubledSince ticks
 	reassembly    *reassembly
@@ -182,7 +183,7 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.tendLeadership()
-	case g.unplaced() && g.log.last().index == 0:
+	case g.unplaced() && g.log.last().index == 0 && !g.log.hasGivenUp():
 		g.erase("it is placed elsewhere")
 		return false
 	case g.leader != nil && !g.leader.up():

@@ -97,6 +97,7 @@ func (g *Group) reopen(applied *replicapb.Applied) {
 	if !g.log.holds(position{applied.Term, applied.Index}) {
 		g.distrustLog()
 	}
+	g.stopRaft() // it would put back a commit index from before the checkpoint could be read
 	g.applied, g.sealed.applied, g.saved, g.holding = applied, applied, applied.Index, holding{spoiled: true}
 	g.log.alignWith(applied)
 	g.rewind()
@@ -121,10 +122,6 @@ func (g *Group) rewindWith(older *fragment) {
 	g.stopRaft()
 	g.keys.Rewind()
 	g.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied
-	if g.log.holds(position{g.applied.Term, g.applied.Index}) {
-		// Raft has run on since reopen, and may have put back a commit index from before the checkpoint could be read.
-		g.log.head.Commit = max(g.log.head.Commit, g.applied.Index)
-	}
 	if g.loadLog(older); g.compared {
 		g.startRaft()
 	}

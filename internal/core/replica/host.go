@@ -226,6 +226,7 @@ func (h *Host) tick() {
 	h.watchSpeed()
 	for _, g := range h.sorted {
 		g.tendRepair()
+		g.tendKept()
 	}
 	h.retireSegments()
 	if h.now%second == 0 {

@@ -29,13 +29,9 @@ type raftLog struct {
 	rosters  []*replicapb.Roster // in entries that are not applied
 	restarts []restartMark       // likewise
 	voids    []void              // likewise
-	// state is what the log had of the applied state when it was opened. See saveHeadWith.
+	// state has the roster and the lineage that were last saved. See saveHeadWith.
 	state *replicapb.Applied
-	// abandoned are fragments that could not be joined. Other replicas may need them, until this one has caught up.
-	abandoned []*fragment
-	// orphans are the entries that a start dropped because the store was too old for them. They are kept as long.
-	orphans []*fragment
-	// scraps are damaged records, which may have been this log's. They are kept as long. See scraps.go.
+	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See scraps.go.
 	scraps []scrap
 	// fragments lie beyond a gap. See gap.go.
 	fragments []*fragment
@@ -123,9 +119,19 @@ func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(
 
 // restartAt drops every entry, and has the log go on after base.
 func (l *raftLog) restartAt(base *replicapb.Applied) {
+	l.giveUp(l.fragments...)
 	l.store.writeMark(recordClear, l.id)
-	l.fragments = nil
 	l.rebase(base)
+}
+
+// giveUp drops some of the log's fragments. If the group does not have their writes, they go to its ledger (rescue.go).
+func (l *raftLog) giveUp(fragments ...*fragment) {
+	for _, f := range fragments {
+		l.adoptTerm(f.last().term) // so that no entry which takes the place of one of them has its term
+	}
+	l.keep(givenUp, fragments...)
+	l.fragments = slices.DeleteFunc(slices.Clone(l.fragments), func(f *fragment) bool { return slices.Contains(fragments, f) })
+	l.keepFragments()
 }
 
 // rebase is restartAt for a log whose fragments may yet carry it on. The entries that are dropped may have been all
@@ -146,7 +152,11 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	case l.holds(at):
 	case l.hasGap() && at.index > l.head.BaseIndex:
 		l.skipGapTo(applied)
+	case at.index < l.head.BaseIndex: // the store is too old for the log
+		l.keep(givenUp, &fragment{slots: l.slots})
+		l.restartAt(applied)
 	default:
+		l.keep(replaced, &fragment{slots: l.slots})
 		l.restartAt(applied)
 	}
 	l.head.Commit = max(l.head.Commit, at.index)
@@ -172,7 +182,7 @@ func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
 		base = position{f.termFollowedBy(base.index), base.index - 1}
 	}
 	slices.Reverse(kept)
-	l.store.keepErased(l.id, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
+	l.keep(replaced, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
 	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Roster: checkpoint.Roster, Lineage: checkpoint.Lineage})
 	l.slots = kept
 }
@@ -188,9 +198,11 @@ func (l *raftLog) adoptTerm(term uint64) {
 func (l *raftLog) saveHead() { l.store.writeHead(l) }
 
 // saveHeadWith also saves which members and which history the log belongs to. That is in the store, but a replica
-// that could not read it there would be taken for a stranger, and its log erased.
+// that could not read it there would be taken for a stranger, and its log erased. Few heads have it, so it is written twice.
 func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
-	l.head.State = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage}
+	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage}
+	l.head.State = l.state
+	l.saveHead()
 	l.saveHead()
 	l.head.State = nil
 }
@@ -198,10 +210,10 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 // erase removes the log from the disk. If the head is kept, no crash can lose it before its successor's is written.
 func (l *raftLog) erase(keepHead bool) {
 	l.head.CaughtUp = false
-	l.store.keepErased(l.id, slices.Concat(l.fragments, l.abandoned, []*fragment{{slots: l.slots}})...)
 	l.restartAt(&replicapb.Applied{})
 	if !keepHead {
 		l.store.writeMark(recordErase, l.id)
+		delete(l.store.kept, l.id)
 	}
 }
 

@@ -4,13 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/replica/durable"
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -38,31 +41,33 @@ type logStore struct {
 	dir          string
 	segmentBytes uint32
 	secret       uint64
+	logger       *slog.Logger
 
 	segments []*segment // oldest first, numbered without gaps
 	waiting  []write    // for the next sync
 	buffer   []byte     // of a write that is done, for the next
-	retired  []*segment // to become spares after the next sync
+	retired  []*segment // to become spares after the next sync in which no head keeps them
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
 	lastGap  uint32     // the last segment in which a gap was found then, or zero
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
 
-	erased map[GroupID][]slot // see keepErased
+	kept map[GroupID][]*replicapb.Kept // as the latest heads have it
 
 	spares []*segment // oldest first; only a sync touches them
 }
 
 // Kinds of record.
 const (
-	recordStart = 1 // opens a segment; it holds the length of the one before, and the secret
+	recordStart = 1 // opens a segment; it holds the secret, and says where the log ended before it
 	recordEntry = 2 // replaces any entries from its index on, unless it is the one already there
 	recordHead  = 3 // also drops the entries up to its base
 	recordClear = 4 // drops all the group's entries
 	recordErase = 5 // drops the group
 	// recordRetired has, in place of a group, the number of the last segment that is no longer needed.
 	recordRetired = 6
+	recordKept    = 7 // an entry that is no part of the log; see kept.go
 )
 
 const (
@@ -131,12 +136,17 @@ func (s *logStore) writeSecret() error {
 
 // writeEntry also records the term of the entry before, by which a start can tell what a fragment follows. See gap.go.
 func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry, termBefore uint64) location {
-	return s.record(recordEntry, id, func(b []byte) []byte {
+	return s.writeEntryAs(recordEntry, id, e, termBefore)
+}
+
+func (s *logStore) writeEntryAs(kind uint64, id GroupID, e *raftpb.Entry, termBefore uint64) location {
+	return s.record(kind, id, func(b []byte) []byte {
 		return appendNumbers(appendEntry(appendNumbers(b, e.GetIndex()), e), termBefore)
 	})
 }
 
 func (s *logStore) writeHead(l *raftLog) {
+	s.kept[l.id] = l.head.Kept
 	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, codec.Encode(l.head)...) })
 }
 
@@ -147,7 +157,7 @@ func (s *logStore) writeMark(kind uint64, id GroupID) {
 func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) location {
 	last := s.segments[len(s.segments)-1]
 	if last.size >= s.segmentBytes {
-		last = s.startSegment(last)
+		last = s.startSegment(last.number+1, last)
 	}
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].segment != last {
 		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: s.buffer})
@@ -167,10 +177,13 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 	return at
 }
 
-func (s *logStore) startSegment(after *segment) *segment {
-	next := &segment{number: after.number + 1, salt: saltOf(s.secret, after.number+1)}
+// startSegment is given the last segment that has any record.
+func (s *logStore) startSegment(number uint32, after *segment) *segment {
+	next := &segment{number: number, salt: saltOf(s.secret, number)}
 	s.segments = append(s.segments, next)
-	s.record(recordStart, 0, func(b []byte) []byte { return appendNumbers(b, uint64(after.size), s.secret) })
+	s.record(recordStart, 0, func(b []byte) []byte {
+		return appendNumbers(b, uint64(after.size), s.secret, uint64(number-after.number))
+	})
 	return next
 }
 
@@ -205,13 +218,16 @@ func (s *logStore) readEntry(at location) *raftpb.Entry {
 // seal returns the work that makes all that has been appended durable, and what to do on the loop
 // afterwards. Only one may be under way.
 func (s *logStore) seal() (work func() error, done func()) {
-	keep := spareSegments
-	if len(s.retired) > 0 && s.retired[0].number <= s.lastGap {
-		keep = 0 // a damaged file is neither used nor read again
-	}
-	writes, retired, last := s.waiting, s.retired, s.segments[len(s.segments)-1]
+	writes, last, lastGap := s.waiting, s.segments[len(s.segments)-1], s.lastGap
 	end := location{segment: last.number, offset: last.size}
-	s.waiting, s.retired = nil, nil
+	var free []*segment
+	s.waiting, s.retired = nil, slices.DeleteFunc(s.retired, func(seg *segment) bool {
+		if s.keeps(seg.number) {
+			return false
+		}
+		free = append(free, seg)
+		return true
+	})
 	done = func() {
 		if s.written = end; len(writes) > 0 {
 			s.buffer = emptied(writes[0].data)
@@ -224,7 +240,8 @@ func (s *logStore) seal() (work func() error, done func()) {
 				return err
 			}
 		}
-		return s.keepAsSpares(retired, keep)
+		s.keepAsSpares(free, lastGap)
+		return nil
 	}, done
 }
 
@@ -259,15 +276,25 @@ func (s *logStore) create(number uint32) (file vfs.File, length int64, err error
 }
 
 // keepAsSpares leaves the files under their names, where a restart may read them again to no effect.
-func (s *logStore) keepAsSpares(retired []*segment, most int) error {
-	s.spares = append(s.spares, retired...)
-	for ; len(s.spares) > most; s.spares = s.spares[1:] {
-		oldest := s.spares[0]
-		if err := errors.Join(oldest.close(), s.fs.Remove(s.path(oldest.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
-			return err
+// A file that may be damaged is not used again.
+func (s *logStore) keepAsSpares(free []*segment, lastGap uint32) {
+	for _, seg := range free {
+		if seg.file == nil || seg.number <= lastGap {
+			s.remove(seg)
+		} else {
+			s.spares = append(s.spares, seg)
 		}
 	}
-	return nil
+	for ; len(s.spares) > spareSegments; s.spares = s.spares[1:] {
+		s.remove(s.spares[0])
+	}
+}
+
+// remove deletes a retired segment. One that the disk will not delete costs only its room.
+func (s *logStore) remove(seg *segment) {
+	if err := errors.Join(seg.close(), s.fs.Remove(s.path(seg.number)), durable.SyncFolder(s.fs, s.dir)); err != nil {
+		s.logger.Warn("a file that the log no longer needs cannot be deleted; the next start tries again", "error", err)
+	}
 }
 
 func (s *logStore) close() (err error) {

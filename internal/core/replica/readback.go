@@ -75,7 +75,7 @@ func (g *Group) readBack(first uint64) {
 
 // reader returns a log store for a worker to read. It opens files of its own, since a sync may close the others.
 func (s *logStore) reader() *logStore {
-	r := &logStore{fs: s.fs, dir: s.dir}
+	r := &logStore{fs: s.fs, dir: s.dir, secret: s.secret}
 	for _, seg := range s.segments {
 		r.segments = append(r.segments, &segment{number: seg.number, salt: seg.salt})
 	}

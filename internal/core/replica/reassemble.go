@@ -154,7 +154,7 @@ func (g *Group) reassembleFrom(donors []donor) {
 		r.applied = base.Saved.CloneVT()
 	}
 	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
-	r.applied.Marker = &replicapb.Marker{Term: g.term(), Index: g.log.last().index + 1}
+	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
 	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
 	g.reassembly = r
 	g.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)

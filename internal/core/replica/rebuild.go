@@ -14,7 +14,7 @@ import (
 // while the third has only the entry and cannot apply that. So when asking for a value has failed, the asker sends what is
 // left of it, and every replica searches its log for the rest (Config.Rebuild). That reads the whole log, so it comes last.
 //
-// The search takes in entries that are uncommitted, or beyond a gap, or of a log that was erased. They need not be of
+// The search takes in entries that are uncommitted, or that have left the log (kept.go). They need not be of
 // the group's history, since the checksum says whether the result is the value.
 
 // rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
@@ -43,11 +43,8 @@ func (g *Group) answerSearch(request *replicapb.RepairRequest, answer func(*repl
 // proposals returns all that this node's log has of the group now. Ranging over it blocks, and skips what cannot be read.
 func (g *Group) proposals() iter.Seq[[]byte] {
 	l, reader := g.log, g.host.logs.reader()
-	onDisk := slices.Concat(g.host.logs.erased[g.id], l.slots[:len(l.slots)-len(l.recent)])
-	inMemory := slices.Clone(l.recent)
-	for _, f := range slices.Concat(l.fragments, l.abandoned) {
-		inMemory = append(inMemory, f.entries...)
-	}
+	onDisk, inMemory := slices.Clone(l.slots[:len(l.slots)-len(l.recent)]), slices.Clone(l.recent)
+	kept := l.keptEntries(replaced, beyondGap, givenUp, overtaken)
 	return func(yield func([]byte) bool) {
 		defer func() { _ = reader.close() }()
 		for _, e := range inMemory {
@@ -58,6 +55,13 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 		for _, s := range onDisk {
 			if !yieldProposals(reader.openAndRead(s.at), yield) {
 				return
+			}
+		}
+		for _, found := range kept {
+			for _, e := range entriesOf(found) {
+				if !yieldProposals(e, yield) {
+					return
+				}
 			}
 		}
 	}
@@ -78,22 +82,4 @@ func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
 func (g *Group) mayNeedItsLog() bool {
 	r := &g.repair
 	return !g.erasing && !g.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(g.keys.Damage()) > 0)
-}
-
-// keepErased remembers where the entries of a log lie that is about to be erased. Their segments are spared, as they are
-// for a follower, until the replica's successor is ready and has no damage.
-func (s *logStore) keepErased(id GroupID, fragments ...*fragment) {
-	for _, f := range fragments {
-		s.erased[id] = append(s.erased[id], f.slots...)
-	}
-}
-
-// oldestErased returns the oldest segment after another in which an erased log of the group has entries.
-func (s *logStore) oldestErased(id GroupID, after uint32) (oldest uint32, found bool) {
-	for _, slot := range s.erased[id] {
-		if n := slot.at.segment; n > after && (!found || n < oldest) {
-			oldest, found = n, true
-		}
-	}
-	return oldest, found
 }

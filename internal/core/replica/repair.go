@@ -135,8 +135,7 @@ func (g *Group) tendRepair() {
 	if r.damaged = len(known); len(known) == 0 && g.held == nil {
 		*r = repair{}
 		if g.status.Ready {
-			g.log.abandoned, g.log.orphans, g.log.scraps = nil, nil, nil
-			delete(h.logs.erased, g.id)
+			g.log.scraps = nil
 		}
 		return
 	}

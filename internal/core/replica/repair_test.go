@@ -29,9 +29,6 @@ func (n *node) mount() vfs.FS {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
 			return n.logSyncError
 		}
-		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/given-up/") {
-			return n.givenUpError
-		}
 		return nil
 	}))
 }
@@ -293,8 +290,14 @@ func TestALogKeepsTheEntriesBetweenAGapAndItsCheckpoint(t *testing.T) {
 		if len(entries) != 4 || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() != 2 }) || !l.holds(position{2, 3}) {
 			t.Fatalf("start %d: a follower that has entry 3 would be sent %v, %v", start, entries, err)
 		}
-		if start == 0 && !slices.Contains(s.erased[1], slot{1, replaced}) {
-			t.Error("a search would not find the entries before the gap")
+		var kept []slot
+		for _, found := range l.keptEntries(replicapb.Kept_REPLACED) {
+			for _, f := range found {
+				kept = append(kept, f.slots...)
+			}
+		}
+		if !slices.Contains(kept, slot{1, replaced}) {
+			t.Errorf("start %d: a search would not find the entries before the gap", start)
 		}
 		syncTestLog(t, s)
 	}

@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
 	"syscall"
 
-	"tidewell.dev/homeport/internal/core/replica/durable"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/vfs"
 )
@@ -33,8 +34,8 @@ type replay struct {
 	gaps   int
 	// retired is the last segment that the log says it can do without.
 	retired uint32
-	// cutOff has entries that lie past the end of a segment. See readCutOff.
-	cutOff map[GroupID]*fragment
+	// cutOff has the entries that lie past the end of a segment. See readCutOff.
+	cutOff map[GroupID][]*replicapb.Kept
 	// scraps are oldest first. Those before a group's firstScrap may be of another history.
 	scraps     []scrap
 	firstScrap map[GroupID]int
@@ -46,8 +47,6 @@ type replayed struct {
 	state *replicapb.Applied // from the last head that had it
 	// fragments are oldest first. There is only one unless the log has a gap.
 	fragments []*fragment
-	// cleared are those that the last recordClear dropped.
-	cleared []*fragment
 	// gaps is how many the replay had passed when the last fragment began.
 	gaps int
 	// commit is from the last head before any gap. A later head may speak of entries that were lost in the gap, and
@@ -57,16 +56,16 @@ type replayed struct {
 
 // segmentStart is what a segment's first record says.
 type segmentStart struct {
-	sizeBefore uint32
-	secret     uint64
+	before location // where the log ended
+	secret uint64
 }
 
 // openLogStore reads every record that is intact. Bad bytes with nothing intact after them are the torn end of
 // a write that nobody was told of, or else make this an old disk, which the other voters make up for. Any others
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), erased: map[GroupID][]slot{}}
-	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID]*fragment{}, firstScrap: map[GroupID]int{}}
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, kept: map[GroupID][]*replicapb.Kept{}}
+	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID][]*replicapb.Kept{}, firstScrap: map[GroupID]int{}}
 	spare, found := s.readSecret()
 	if found {
 		s.secret = spare
@@ -79,21 +78,24 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 			logger.Warn("the log's secret has no spare copy until the next start", "error", err)
 		}
 	}
-	last := &segment{}
-	if len(s.segments) > 0 {
-		last = s.segments[len(s.segments)-1]
+	// A segment with no record was most likely begun just before a crash. It is not deleted, since its records may yet be read.
+	last, number := &segment{}, uint32(1)
+	for _, seg := range s.segments {
+		if number = seg.number + 1; seg.size > 0 {
+			last = seg
+		}
 	}
 	if r.gaps == 0 {
 		s.replayed = location{segment: last.number, offset: last.size}
 	}
-	s.written = location{segment: s.startSegment(last).number}
+	s.written = location{segment: s.startSegment(number, last).number}
 
 	logs := map[GroupID]*raftLog{}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
-		logs[id] = r.groups[id].log(id, s)
-		logs[id].scraps = r.scraps[r.firstScrap[id]:]
-		if f := r.cutOff[id]; f != nil {
-			logs[id].abandoned = []*fragment{f}
+		l := r.groups[id].log(id, s)
+		logs[id], l.scraps, s.kept[id] = l, r.scraps[r.firstScrap[id]:], l.head.Kept
+		if cutOff := r.cutOff[id]; len(cutOff) > 0 {
+			l.setKept(slices.Concat(cutOff, l.head.Kept))
 		}
 	}
 	return s, logs, nil
@@ -105,10 +107,11 @@ func (p *replayed) log(id GroupID, s *logStore) *raftLog {
 	if s.lastGap != 0 {
 		l.head.Commit, l.head.CaughtUp = max(l.head.BaseIndex, p.commit), false
 		l.fragments = slices.DeleteFunc(p.fragments, func(f *fragment) bool { return len(f.slots) == 0 })
-		l.join()
 	} else if len(p.fragments) > 0 && p.fragments[0].first == l.head.BaseIndex+1 {
 		l.slots = p.fragments[0].slots
 	}
+	l.join()
+	l.recoverFragments()
 	return l
 }
 
@@ -130,7 +133,8 @@ func (r *replay) readSegments() error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	starts := map[uint32]*segmentStart{}
+	numbers = s.setRetiredAside(numbers)
+	starts, ends := map[uint32]*segmentStart{}, map[uint32]uint32{}
 	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
 		file, err := s.fs.OpenReadWrite(s.path(number)) // one that is missing is all gap
 		if err != nil {
@@ -138,14 +142,19 @@ func (r *replay) readSegments() error {
 		}
 		s.segments = append(s.segments, &segment{number: number, file: file})
 		if starts[number] = readStart(file, number); starts[number] != nil {
-			s.secret = starts[number].secret
+			before := starts[number].before
+			s.secret, ends[before.segment] = starts[number].secret, before.offset
+			for empty := max(before.segment+1, numbers[0]); empty < number; empty++ {
+				ends[empty] = 0
+			}
 		}
 	}
-	for i, seg := range s.segments {
+	for _, seg := range s.segments {
 		if seg.salt = saltOf(s.secret, seg.number); starts[seg.number] != nil {
 			seg.salt = saltOf(starts[seg.number].secret, seg.number)
 		}
-		if err := r.readSegment(seg, starts[seg.number+1], i == len(s.segments)-1); err != nil {
+		end, known := ends[seg.number]
+		if err := r.readSegment(seg, end, known); err != nil {
 			return err
 		}
 	}
@@ -154,6 +163,57 @@ func (r *replay) readSegments() error {
 		r.noteGap(&segment{number: numbers[0]})
 	}
 	return nil
+}
+
+// setRetiredAside returns the segments to replay. Retired ones outlive later ones if they are kept, or cannot be deleted.
+// So a number that is missing is damage only if the segments after it do not say that it was retired.
+func (s *logStore) setRetiredAside(numbers []uint32) []uint32 {
+	first := len(numbers) - 1
+	for first > 0 && numbers[first-1]+1 == numbers[first] {
+		first--
+	}
+	if first == 0 {
+		return numbers
+	}
+	var retired uint32
+	for _, number := range numbers {
+		data, salt, _ := s.readFile(number) // at worst the missing segments pass for a gap
+		for _, body := range intactRecords(data, location{segment: number}, salt) {
+			if d := (decoder{rest: body}); d.number() == recordRetired {
+				retired = max(retired, uint32(d.number()))
+			}
+		}
+	}
+	for ; first > 0 && numbers[0] <= retired; first-- {
+		s.retired, numbers = append(s.retired, &segment{number: numbers[0]}), numbers[1:]
+	}
+	return numbers
+}
+
+// readFile returns a segment's bytes and its salt, and whether the disk returned all that there is. It blocks.
+func (s *logStore) readFile(number uint32) (data []byte, salt uint64, whole bool) {
+	file, err := s.fs.Open(s.path(number))
+	if err != nil {
+		return nil, 0, errors.Is(err, fs.ErrNotExist)
+	}
+	defer func() { _ = file.Close() }()
+	start := cmp.Or(readStart(file, number), &segmentStart{secret: s.secret})
+	data, whole, _ = readSectors(file) // an error leaves it empty, and not whole
+	return data, saltOf(start.secret, number), whole
+}
+
+// intactRecords yields the bodies of a segment's records from a place on, but for its first. It skips any damage.
+func intactRecords(data []byte, at location, salt uint64) iter.Seq2[location, []byte] {
+	return func(yield func(location, []byte) bool) {
+		for at.size = 1; at.size > 0; at.offset += at.size {
+			body := openRecord(data[at.offset:], salt)
+			if at.size = uint32(recordHeader + len(body)); body == nil {
+				at.size = uint32(nextIntact(data[at.offset:], salt, searchBytes))
+			} else if !yield(at, body) {
+				return
+			}
+		}
+	}
 }
 
 // diskFault reports whether an error comes of damage to a file. Any other says nothing of what the file
@@ -175,24 +235,27 @@ func readStart(file vfs.File, number uint32) *segmentStart {
 	data := make([]byte, 64)
 	n, _ := file.ReadAt(data, 0) // the checksum says whether that was enough
 	d := decoder{rest: openRecord(data[:n], uint64(number))}
-	kind, _, sizeBefore, secret := d.number(), d.number(), d.number(), d.number()
+	kind, _, sizeBefore, secret, back := d.number(), d.number(), d.number(), d.number(), d.number()
 	if d.bad || kind != recordStart {
 		return nil
 	}
-	return &segmentStart{uint32(sizeBefore), secret}
+	return &segmentStart{location{segment: number - uint32(back), offset: uint32(sizeBefore)}, secret}
 }
 
-// readSegment replays a segment. The start of the next, if that could be read, says where it ends.
-func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error {
+// readSegment replays a segment. Its end is known if the start of a later one could be read.
+func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 	// A gap is deleted once the node has caught up. So a file of which nothing could be read stops the start, and the other
 	// replicas wait for it if they have a gap too. Otherwise an error that passes would cost an entry's only sound copy.
-	data, whole, err := readAndSync(seg.file)
+	data, whole, err := readSectors(seg.file)
+	if err == nil {
+		err = seg.file.SyncData() // a process that was killed may have left it in the cache
+	}
 	if err != nil && (data == nil || !diskFault(err)) {
 		return refused(err)
 	}
 	all, reach := data, searchBytes
-	if next != nil {
-		data, reach = data[:min(len(data), int(next.sizeBefore))], len(data)
+	if known {
+		data, reach = data[:min(len(data), int(end))], len(data)
 	}
 	for {
 		body := openRecord(data[seg.size:], seg.seedAt(seg.size))
@@ -212,25 +275,20 @@ func (r *replay) readSegment(seg *segment, next *segmentStart, last bool) error 
 		}
 		seg.size += at.size
 	}
-	if next != nil {
+	if known {
 		r.keepScrap(data[seg.size:], seg.salt)
 	}
 	r.readCutOff(seg, all, uint32(len(data)))
-	switch {
-	case err != nil, next == nil && !whole, next != nil && seg.size < next.sizeBefore:
+	if err != nil || !known && !whole || known && seg.size < end {
 		r.noteGap(seg)
-	case last && seg.size == 0:
-		return r.store.removeLast()
 	}
 	return nil
 }
 
-// readCutOff collects the entries past a segment's end. An earlier start could not read them, and so put the end before them.
-//
-// The node has gone on without them, so they never return to its log. They only fill other replicas' gaps, for which an index
-// and a term say whether they are the right ones. Another history may use the same terms, so they are forgotten
-// as soon as the group's log is seen to have changed since.
+// readCutOff keeps the entries past a segment's end. An earlier start could not read them, and so put the end before them.
+// The node has gone on without them, so they never return to its log.
 func (r *replay) readCutOff(seg *segment, data []byte, offset uint32) {
+	stretches := map[GroupID]*replicapb.Kept{}
 	for {
 		body := openRecord(data[offset:], seg.seedAt(offset))
 		if body == nil {
@@ -238,20 +296,24 @@ func (r *replay) readCutOff(seg *segment, data []byte, offset uint32) {
 		}
 		at, d := location{seg.number, offset, uint32(recordHeader + len(body))}, decoder{rest: body}
 		offset += at.size
-		switch kind, id := d.number(), GroupID(d.number()); kind {
-		case recordClear, recordErase:
+		switch kind, id := d.number(), GroupID(d.number()); {
+		case kind == recordClear || kind == recordErase:
 			return // what follows may be of another history
-		case recordEntry:
-			e, termBefore, f := d.entry(d.number()), d.number(), r.cutOff[id]
-			if d.bad {
-				return
-			}
-			if f == nil || f.last() != (position{termBefore, e.GetIndex() - 1}) {
-				f = &fragment{first: e.GetIndex(), termBefore: termBefore}
-				r.cutOff[id] = f
-			}
-			f.slots, f.entries = append(f.slots, slot{e.GetTerm(), at}), append(f.entries, e)
+		case kind != recordEntry || r.groups[id] == nil:
+		case stretches[id] == nil:
+			k := widen(nil, at)
+			k.Reason, k.Lineage = givenUp, r.groups[id].state.GetLineage()
+			stretches[id], r.cutOff[id] = k, append(r.cutOff[id], k)
+		default:
+			widen(stretches[id], at)
 		}
+	}
+}
+
+// overtake notes that a group's log has changed since any of its entries were cut off.
+func (r *replay) overtake(id GroupID) {
+	for _, k := range r.cutOff[id] {
+		k.Reason = overtaken
 	}
 }
 
@@ -260,15 +322,10 @@ var errSenseless = errors.New("a record of the log passes its checksum and makes
 
 func (r *replay) noteGap(seg *segment) {
 	r.gaps, r.store.lastGap = r.gaps+1, max(r.store.lastGap, seg.number)
-	clear(r.cutOff) // any log may have changed in the gap
+	for id := range r.cutOff {
+		r.overtake(id) // any log may have changed in the gap
+	}
 	r.logger.Error("the log is damaged; reading on past the damage", "file", r.store.path(seg.number), "offset", seg.size)
-}
-
-// removeLast removes a segment that was begun just before a crash, and has no record.
-func (s *logStore) removeLast() error {
-	last := s.segments[len(s.segments)-1]
-	s.segments = s.segments[:len(s.segments)-1]
-	return errors.Join(last.file.Close(), s.fs.Remove(s.path(last.number)), durable.SyncFolder(s.fs, s.dir))
 }
 
 // nextIntact returns the offset of the first intact record after the bad one that data starts with, or zero.
@@ -286,10 +343,8 @@ func nextIntact(data []byte, salt uint64, reach int) int {
 	return 0
 }
 
-// readAndSync makes what it reads durable: a process that was killed may have left it in the cache.
-// It returns zeros for the sectors that the disk fails to read, and reports whether there were none.
-// If only the sync fails, it returns the data too.
-func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
+// readSectors returns zeros for the sectors that the disk fails to read, and reports whether there were none.
+func readSectors(file vfs.File) (data []byte, whole bool, err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, false, err
@@ -304,28 +359,25 @@ func readAndSync(file vfs.File) (data []byte, whole bool, err error) {
 			}
 		}
 	}
-	return data, whole, file.SyncData()
+	return data, whole, nil
 }
 
 func (r *replay) apply(body []byte, at location) (ok bool) {
 	d := decoder{rest: body}
 	kind, id := d.number(), GroupID(d.number())
 	if kind == recordEntry || kind == recordClear || kind == recordErase {
-		delete(r.cutOff, id)
+		r.overtake(id)
 	}
 	if kind == recordClear || kind == recordErase {
 		r.firstScrap[id] = len(r.scraps)
 	}
 	switch kind {
-	case recordStart:
+	case recordStart, recordKept:
 		return !d.bad
 	case recordRetired:
 		r.retired = uint32(id)
 		return !d.bad
 	case recordErase:
-		if p := r.groups[id]; p != nil {
-			r.store.keepErased(id, p.cleared...)
-		}
 		delete(r.groups, id)
 		return !d.bad
 	}
@@ -350,7 +402,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 			}
 		}
 	case recordClear:
-		p.cleared, p.fragments, p.commit = p.fragments, nil, 0
+		p.fragments, p.commit = nil, 0
 	default:
 		return false
 	}

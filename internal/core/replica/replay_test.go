@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/replica/replicapb"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
@@ -76,13 +77,16 @@ func TestAnEndThatCannotBeReadIsAGap(t *testing.T) {
 	}
 }
 
-func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
-	offered := func(l *raftLog) (entries int) {
-		for _, f := range l.leadingUpTo(position{1, 5}, 1, 0) {
-			entries += len(f.entries)
-		}
-		return entries
+// offered counts the entries that a log would send to a replica that lacks those before entry 5 of term 1.
+func offered(l *raftLog) int {
+	var reply replicapb.GapReply
+	for _, found := range l.keptEntries(fillGaps...) {
+		supply(&reply, leadingUpTo(found, &replicapb.GapRequest{Term: 1, Index: 5, TermBefore: 1}))
 	}
+	return len(reply.Entries)
+}
+
+func TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly(t *testing.T) {
 	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 5)
 	data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
@@ -134,5 +138,56 @@ func TestASegmentThatTheDiskFailsIsAGapOnlyIfItWasRead(t *testing.T) {
 				t.Fatal("the segment was kept for use again")
 			}
 		})
+	}
+}
+
+func TestASegmentThatReadsAsZerosAtOneStartIsNotDeleted(t *testing.T) {
+	fs := memfs.New()
+	appendAtAStart(t, fs, 1, 1, 2)
+	s, _ := appendAtAStart(t, fs, 1, 3, 5)
+	data, _ := fs.UnsafeGetFileDataBuffer(s.path(2))
+	sound := string(data)
+	clear(data)
+	if s, _ := restartTestLog(t, fs); s.replayed.segment != 1 {
+		t.Fatalf("the log would pass for current up to %v", s.replayed)
+	}
+	copy(data, sound)
+	if s, l := restartTestLog(t, fs); offered(l) != 2 || l.last() != (position{1, 2}) || s.lastGap != 0 {
+		t.Fatalf("the log ends at %v, offers %d entries, and has a gap in segment %d", l.last(), offered(l), s.lastGap)
+	}
+}
+
+func TestASegmentThatCannotBeDeletedCostsOnlyItsRoom(t *testing.T) {
+	fs := memfs.New()
+	for index := range uint64(8) {
+		appendAtAStart(t, fs, 1, index+1, index+1)
+	}
+	s, l := restartTestLog(t, failing(fs, errorfs.OpRemove, syscall.EIO))
+	l.truncateThrough(7)
+	l.saveHead()
+	s.retire(7)
+	syncTestLog(t, s)
+	if s, l := restartTestLog(t, fs); s.lastGap != 0 || l.last().index != 8 {
+		t.Fatalf("the last gap is in segment %d, and the log ends at %v", s.lastGap, l.last())
+	}
+	if _, err := fs.Stat(s.path(1)); err == nil {
+		t.Fatal("the next start did not delete it")
+	}
+}
+
+func TestALogsLineageOutlivesAnyOneRecord(t *testing.T) {
+	for offset := 0; ; offset++ {
+		fs := memfs.New()
+		s, l := appendAtAStart(t, fs, 1, 1, 1)
+		from := int(s.segments[0].size)
+		l.saveHeadWith(&replicapb.Applied{Lineage: []uint32{7}})
+		if syncTestLog(t, s); from+offset == int(s.segments[0].size) {
+			return
+		}
+		data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
+		data[from+offset] ^= 1
+		if _, l := restartTestLog(t, fs); lastMark(l.state.GetLineage()) != 7 {
+			t.Fatalf("with byte %d damaged, the lineage is %v", offset, l.state.GetLineage())
+		}
 	}
 }

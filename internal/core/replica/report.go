@@ -116,7 +116,7 @@ func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 		}
 	case !r.RosterAnnounced:
 		// The others may still need this replica, should the leader die now.
-	case g.unplaced() && !r.Damaged:
+	case g.unplaced() && !r.Damaged && g.rescued(from.name):
 		g.erase("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.

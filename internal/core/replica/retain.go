@@ -51,7 +51,6 @@ func (h *Host) retainedFrom(mustGo uint32) (oldest uint32, found bool) {
 		}
 	}
 	for _, g := range h.sorted {
-		spare(h.logs.oldestErased(g.id, mustGo))
 		spare(max(h.logs.segments[0].number, mustGo+1), g.mayNeedItsLog())
 		if g.lead == nil {
 			continue

@@ -51,6 +51,7 @@ func (h *Host) retireSegments() {
 		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.needsOldEntries(through) }) {
 			return
 		}
+		fresh := h.logs.fresh
 		for _, g := range h.sorted {
 			if !g.erasing && !g.installing {
 				g.log.carryForward(through, g.saved) // there is nothing to carry unless damage has stopped the checkpoint
@@ -61,6 +62,7 @@ func (h *Host) retireSegments() {
 			}
 		}
 		h.logs.retire(through)
+		h.logs.fresh = fresh // or the heads of many groups would call for the next cut, and an idle log would never rest
 		h.syncer.request()
 		h.turnSoon()
 	})
@@ -92,15 +94,12 @@ func (s *logStore) newestBeyond(bytes int64) uint32 {
 	return 0
 }
 
-// retire lets the segments be reused, once the heads that no longer need them are durable.
+// retire lets the segments be reused, once the heads that no longer need them are durable, and none keeps them (kept.go).
 func (s *logStore) retire(through uint32) {
 	s.writeMark(recordRetired, GroupID(through))
 	n := through + 1 - s.segments[0].number
 	s.retired = append(s.retired, s.segments[:n]...)
 	s.segments = s.segments[n:]
-	for id, slots := range s.erased {
-		s.erased[id] = slices.DeleteFunc(slots, func(s slot) bool { return s.at.segment <= through })
-	}
 }
 
 // needsOldEntries reports whether damage has stopped a checkpoint, and the replica has yet to read back the entries that

@@ -152,6 +152,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 		return c.resolve(body.Resolve)
 	case *shardpb.Command_Salvage:
 		return c.salvage(body.Salvage)
+	case *shardpb.Command_Rescue:
+		return c.rescue(body.Rescue)
 	case *shardpb.Command_Seed:
 		return c.seed(body.Seed)
 	case *shardpb.Command_AbandonedSnapshot:

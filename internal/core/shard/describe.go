@@ -17,6 +17,9 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
 		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs,
 	}
+	if described.OutcomeUnknown = isRescued(item); described.OutcomeUnknown {
+		described.Token = ""
+	}
 	if isCreation(item) {
 		described.Home = homeOf(item)
 	} else {
@@ -56,7 +59,9 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 		return s.unpack(parseRecord(s.get(s.record(w.Tenant, w.Ops[op].Key))).packed)
 	})
 	for i, op := range w.Ops {
-		described.Ops = append(described.Ops, &pb.StrandedOp{Key: op.Key, Before: before[i], Value: s.unpack(op.Value), Current: current[i]})
+		described.Ops = append(described.Ops, &pb.StrandedOp{
+			Key: op.Key, Before: before[i], Value: s.unpack(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
+		})
 	}
 }
 

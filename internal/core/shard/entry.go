@@ -94,6 +94,8 @@ func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	case shardpb.Kind_KIND_RAISE:
 		log := c.account.Log(origin)
 		log.Doubts, c.restated = max(log.Doubts, e.Doubts), true
+	case shardpb.Kind_KIND_RESCUE:
+		c.enactRescue(e)
 	case shardpb.Kind_KIND_REJOIN:
 		c.recordLoss(e)
 	}

@@ -38,6 +38,7 @@ func (c *change) receive(b *shardpb.Batch) Result {
 		} else {
 			c.enact(b.Origin, offset, e)
 			c.raiseArrivals(e)
+			c.noteRescued(&filed, e)
 		}
 	}
 	c.actOn(&filed)
@@ -57,7 +58,7 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
-	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_QUOTA {
+	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_RESCUE {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
 	}
 	for _, dictionary := range e.Dictionaries {

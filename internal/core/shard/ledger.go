@@ -97,9 +97,9 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		in.Quotas++
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
-		item := c.addItem(in, p, e)
-		c.addNamesake(hashKey(e.Tenant, replayKey(item)), itemName(p, e))
-		return item
+		return c.addItem(in, p, e)
+	case shardpb.Kind_KIND_RESCUE:
+		c.enactRescue(e)
 	}
 	return nil
 }
@@ -114,6 +114,9 @@ func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shard
 	c.storeNewItem(name, item)
 	c.countOpen(item, 1)
 	c.watchItem(name, item)
+	if !isCreation(item) {
+		c.addNamesake(hashKey(e.Tenant, replayKey(item)), name)
+	}
 	return item
 }
 
@@ -138,6 +141,7 @@ func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term
 	if item != nil {
 		c.noteIfDecided(f, item)
 	}
+	c.noteRescued(f, e)
 }
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.

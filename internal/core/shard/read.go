@@ -143,7 +143,7 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 
 // LostToken is the answer to a token whose write is gone.
 func LostToken() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses")
+	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses and /v1/stranded")
 }
 
 // StrangeToken reports whether a read waits for an incarnation that this copy has never heard of,

@@ -76,6 +76,9 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		return nil
 	}
 	c.loadOps(item)
+	for _, op := range w.Ops {
+		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
+	}
 	before, e := c.overwritten(w.Tenant, w.Ops, nil)
 	if e != nil {
 		return e

@@ -74,6 +74,8 @@ func (c *change) watchItem(name []byte, item *shardpb.Item) {
 		if isCreation(item) {
 			i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
 			w.Creations = slices.Insert(w.Creations, i, name)
+		} else if isRescued(item) {
+			return // it had no place in its tenant's order
 		} else if f := findFork(w, item); f != nil {
 			f.Term, f.AfterSeq = min(f.Term, e.Term), min(f.AfterSeq, e.Seq-1)
 		} else {
@@ -216,7 +218,7 @@ func (c *change) endWatches() {
 		}
 		ended = append(ended, string(c.rest(key)))
 		// Most watches kept nothing, and a deletion of a range slows every later scan until it is compacted.
-		if len(w.Forks) > 0 || slices.ContainsFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > 0 }) {
+		if len(w.Forks) > 0 || len(w.Periods) == 0 || slices.ContainsFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > 0 }) {
 			toClear = append(toClear, string(c.rest(key)))
 		}
 		return true

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Kept_Reason int32
+
+const (
+	Kept_REPLACED   Kept_Reason = 0
+	Kept_BEYOND_GAP Kept_Reason = 1
+	Kept_GIVEN_UP   Kept_Reason = 2
+	Kept_OVERTAKEN  Kept_Reason = 3
+)
+
+// Enum value maps for Kept_Reason.
+var (
+	Kept_Reason_name = map[int32]string{
+		0: "REPLACED",
+		1: "BEYOND_GAP",
+		2: "GIVEN_UP",
+		3: "OVERTAKEN",
+	}
+	Kept_Reason_value = map[string]int32{
+		"REPLACED":   0,
+		"BEYOND_GAP": 1,
+		"GIVEN_UP":   2,
+		"OVERTAKEN":  3,
+	}
+)
+
+func (x Kept_Reason) Enum() *Kept_Reason {
+	p := new(Kept_Reason)
+	*p = x
+	return p
+}
+
+func (x Kept_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Kept_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_replica_replicapb_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Kept_Reason) Type() protoreflect.EnumType {
+	return &file_internal_core_replica_replicapb_replica_proto_enumTypes[0]
+}
+
+func (x Kept_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Kept_Reason.Descriptor instead.
+func (Kept_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type Reply_Verdict int32
 
 const (
@@ -57,11 +109,11 @@ func (x Reply_Verdict) String() string {
 }
 
 func (Reply_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_replica_replicapb_replica_proto_enumTypes[0].Descriptor()
+	return file_internal_core_replica_replicapb_replica_proto_enumTypes[1].Descriptor()
 }
 
 func (Reply_Verdict) Type() protoreflect.EnumType {
-	return &file_internal_core_replica_replicapb_replica_proto_enumTypes[0]
+	return &file_internal_core_replica_replicapb_replica_proto_enumTypes[1]
 }
 
 func (x Reply_Verdict) Number() protoreflect.EnumNumber {
@@ -70,7 +122,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Roster is a group's members, by node name.
@@ -156,7 +208,9 @@ type Applied struct {
 	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
 	Heeded []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
 	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
-	Marker        *Marker `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
+	Marker *Position `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
+	// The last entries of the latest terms before this one, oldest first. See rescue.go.
+	TermEnds      []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,15 +287,22 @@ func (x *Applied) GetHeeded() []uint64 {
 	return nil
 }
 
-func (x *Applied) GetMarker() *Marker {
+func (x *Applied) GetMarker() *Position {
 	if x != nil {
 		return x.Marker
 	}
 	return nil
 }
 
-// Marker is the position of an entry.
-type Marker struct {
+func (x *Applied) GetTermEnds() []*Position {
+	if x != nil {
+		return x.TermEnds
+	}
+	return nil
+}
+
+// Position names an entry.
+type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
@@ -249,20 +310,20 @@ type Marker struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Marker) Reset() {
-	*x = Marker{}
+func (x *Position) Reset() {
+	*x = Position{}
 	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Marker) String() string {
+func (x *Position) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Marker) ProtoMessage() {}
+func (*Position) ProtoMessage() {}
 
-func (x *Marker) ProtoReflect() protoreflect.Message {
+func (x *Position) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -274,19 +335,19 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Marker.ProtoReflect.Descriptor instead.
-func (*Marker) Descriptor() ([]byte, []int) {
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
 	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Marker) GetTerm() uint64 {
+func (x *Position) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Marker) GetIndex() uint64 {
+func (x *Position) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
@@ -310,7 +371,8 @@ type Head struct {
 	// The replica has caught up at some time since it was last empty.
 	CaughtUp bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
-	Forked        bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked        bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
+	Kept          []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +477,84 @@ func (x *Head) GetForked() bool {
 	return false
 }
 
+func (x *Head) GetKept() []*Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// Kept is a stretch of the node's segments, with entries that have left a group's log. See kept.go.
+type Kept struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Kept_Reason            `protobuf:"varint,1,opt,name=reason,proto3,enum=homeport.replica.Kept_Reason" json:"reason,omitempty"`
+	// Each is a segment's number in the high half, and an offset in the low.
+	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Of the history that the entries were part of.
+	Lineage       []uint32 `protobuf:"fixed32,4,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Kept) GetReason() Kept_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Kept_REPLACED
+}
+
+func (x *Kept) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Kept) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Kept) GetLineage() []uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // Era counts the times that a group went on without some of its voters, on an operator's word.
 type Era struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -428,7 +568,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +580,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +593,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Era) GetNumber() uint64 {
@@ -516,7 +656,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +668,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +681,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -710,7 +850,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +862,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +875,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pulse) GetHears() uint64 {
@@ -820,7 +960,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +972,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +985,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -911,7 +1051,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1063,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1076,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -983,7 +1123,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1135,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1148,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1022,7 +1162,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1174,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1187,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1082,7 +1222,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1234,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1247,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1204,7 +1344,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1356,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1369,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Offer) GetEra() *Era {
@@ -1284,7 +1424,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1436,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1449,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1359,7 +1499,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1511,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1524,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1420,7 +1560,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1572,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1585,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -1509,7 +1649,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1661,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1674,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -1573,7 +1713,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1725,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1738,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -1633,7 +1773,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1785,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1798,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -1689,7 +1829,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1841,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1854,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -1770,7 +1910,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1922,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1935,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -1898,13 +2038,15 @@ type GapRequest struct {
 	// The terms of the entries just before the one that is named, and just before the tail. Zero if not known.
 	TermBefore     uint64 `protobuf:"varint,8,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
 	TailTermBefore uint64 `protobuf:"varint,9,opt,name=tail_term_before,json=tailTermBefore,proto3" json:"tail_term_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of all the above: writes beyond a gap that nobody could fill, oldest first. The receiver leads. See rescue.go.
+	GivenUp       []*GivenUp `protobuf:"bytes,10,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2058,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2071,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -1995,6 +2137,66 @@ func (x *GapRequest) GetTailTermBefore() uint64 {
 	return 0
 }
 
+func (x *GapRequest) GetGivenUp() []*GivenUp {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+// GivenUp is a client's write, as the state machine extracted it from an entry.
+type GivenUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         *Position              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Write         []byte                 `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUp) Reset() {
+	*x = GivenUp{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUp) ProtoMessage() {}
+
+func (x *GivenUp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
+func (*GivenUp) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GivenUp) GetEntry() *Position {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *GivenUp) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
 // GapReply has some of those entries, or none.
 type GapReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2004,14 +2206,17 @@ type GapReply struct {
 	// The term of the entry before the oldest of them, or zero if that is not known.
 	TermBefore uint64 `protobuf:"varint,3,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
 	// If there are no entries, the bodies of damaged records of the log, one of which may be the entry's.
-	Scraps        [][]byte `protobuf:"bytes,4,rep,name=scraps,proto3" json:"scraps,omitempty"`
+	Scraps [][]byte `protobuf:"bytes,4,rep,name=scraps,proto3" json:"scraps,omitempty"`
+	// Of the writes that were given up: the group has them all now, and it had never lost the first of them.
+	Rescued       bool `protobuf:"varint,5,opt,name=rescued,proto3" json:"rescued,omitempty"`
+	HadFirst      bool `protobuf:"varint,6,opt,name=had_first,json=hadFirst,proto3" json:"had_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2228,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2241,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2067,6 +2272,20 @@ func (x *GapReply) GetScraps() [][]byte {
 	return nil
 }
 
+func (x *GapReply) GetRescued() bool {
+	if x != nil {
+		return x.Rescued
+	}
+	return false
+}
+
+func (x *GapReply) GetHadFirst() bool {
+	if x != nil {
+		return x.HadFirst
+	}
+	return false
+}
+
 var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
@@ -2076,7 +2295,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xec\x01\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xa7\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
@@ -2084,11 +2303,12 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
 	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
 	"\x06heeded\x18\n" +
-	" \x03(\x04R\x06heeded\x120\n" +
-	"\x06marker\x18< \x01(\v2\x18.homeport.replica.MarkerR\x06marker\"2\n" +
-	"\x06Marker\x12\x12\n" +
+	" \x03(\x04R\x06heeded\x122\n" +
+	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x127\n" +
+	"\tterm_ends\x18\v \x03(\v2\x1a.homeport.replica.PositionR\btermEnds\"4\n" +
+	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaf\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdb\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2100,7 +2320,19 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\v2\x19.homeport.replica.AppliedR\x05state\x12\x1c\n" +
 	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
 	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06forked\x182 \x01(\bR\x06forked\"T\n" +
+	"\x06forked\x182 \x01(\bR\x06forked\x12*\n" +
+	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\"\xc0\x01\n" +
+	"\x04Kept\x125\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1d.homeport.replica.Kept.ReasonR\x06reason\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x18\n" +
+	"\alineage\x18\x04 \x03(\aR\alineage\"C\n" +
+	"\x06Reason\x12\f\n" +
+	"\bREPLACED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"BEYOND_GAP\x10\x01\x12\f\n" +
+	"\bGIVEN_UP\x10\x02\x12\r\n" +
+	"\tOVERTAKEN\x10\x03\"T\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
@@ -2229,7 +2461,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05saved\x18\n" +
 	" \x01(\v2\x19.homeport.replica.AppliedR\x05saved\x12\x1c\n" +
 	"\tabandoned\x18\v \x01(\bR\tabandoned\x12-\n" +
-	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\"\xf6\x01\n" +
+	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\"\xac\x02\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -2242,13 +2474,20 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"tail_index\x18\a \x01(\x04R\ttailIndex\x12\x1f\n" +
 	"\vterm_before\x18\b \x01(\x04R\n" +
 	"termBefore\x12(\n" +
-	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\"w\n" +
+	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
+	"\bgiven_up\x18\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"Q\n" +
+	"\aGivenUp\x120\n" +
+	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
+	"\x05write\x18\x02 \x01(\fR\x05write\"\xae\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
 	"\vterm_before\x18\x03 \x01(\x04R\n" +
 	"termBefore\x12\x16\n" +
-	"\x06scraps\x18\x04 \x03(\fR\x06scrapsB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
+	"\x06scraps\x18\x04 \x03(\fR\x06scraps\x12\x18\n" +
+	"\arescued\x18\x05 \x01(\bR\arescued\x12\x1b\n" +
+	"\thad_first\x18\x06 \x01(\bR\bhadFirstB7Z5tidewell.dev/homeport/internal/core/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_core_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -2262,62 +2501,70 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_core_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
-	(Reply_Verdict)(0),    // 0: homeport.replica.Reply.Verdict
-	(*Roster)(nil),        // 1: homeport.replica.Roster
-	(*Applied)(nil),       // 2: homeport.replica.Applied
-	(*Marker)(nil),        // 3: homeport.replica.Marker
-	(*Head)(nil),          // 4: homeport.replica.Head
-	(*Era)(nil),           // 5: homeport.replica.Era
-	(*Report)(nil),        // 6: homeport.replica.Report
-	(*Pulse)(nil),         // 7: homeport.replica.Pulse
-	(*Standing)(nil),      // 8: homeport.replica.Standing
-	(*Handicap)(nil),      // 9: homeport.replica.Handicap
-	(*RollCall)(nil),      // 10: homeport.replica.RollCall
-	(*RollAnswer)(nil),    // 11: homeport.replica.RollAnswer
-	(*Transfer)(nil),      // 12: homeport.replica.Transfer
-	(*Offer)(nil),         // 13: homeport.replica.Offer
-	(*Chunk)(nil),         // 14: homeport.replica.Chunk
-	(*Reply)(nil),         // 15: homeport.replica.Reply
-	(*RepairRequest)(nil), // 16: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),  // 17: homeport.replica.PieceRequest
-	(*Piece)(nil),         // 18: homeport.replica.Piece
-	(*ProposalID)(nil),    // 19: homeport.replica.ProposalID
-	(*Wanted)(nil),        // 20: homeport.replica.Wanted
-	(*RepairReply)(nil),   // 21: homeport.replica.RepairReply
-	(*GapRequest)(nil),    // 22: homeport.replica.GapRequest
-	(*GapReply)(nil),      // 23: homeport.replica.GapReply
+	(Kept_Reason)(0),      // 0: homeport.replica.Kept.Reason
+	(Reply_Verdict)(0),    // 1: homeport.replica.Reply.Verdict
+	(*Roster)(nil),        // 2: homeport.replica.Roster
+	(*Applied)(nil),       // 3: homeport.replica.Applied
+	(*Position)(nil),      // 4: homeport.replica.Position
+	(*Head)(nil),          // 5: homeport.replica.Head
+	(*Kept)(nil),          // 6: homeport.replica.Kept
+	(*Era)(nil),           // 7: homeport.replica.Era
+	(*Report)(nil),        // 8: homeport.replica.Report
+	(*Pulse)(nil),         // 9: homeport.replica.Pulse
+	(*Standing)(nil),      // 10: homeport.replica.Standing
+	(*Handicap)(nil),      // 11: homeport.replica.Handicap
+	(*RollCall)(nil),      // 12: homeport.replica.RollCall
+	(*RollAnswer)(nil),    // 13: homeport.replica.RollAnswer
+	(*Transfer)(nil),      // 14: homeport.replica.Transfer
+	(*Offer)(nil),         // 15: homeport.replica.Offer
+	(*Chunk)(nil),         // 16: homeport.replica.Chunk
+	(*Reply)(nil),         // 17: homeport.replica.Reply
+	(*RepairRequest)(nil), // 18: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),  // 19: homeport.replica.PieceRequest
+	(*Piece)(nil),         // 20: homeport.replica.Piece
+	(*ProposalID)(nil),    // 21: homeport.replica.ProposalID
+	(*Wanted)(nil),        // 22: homeport.replica.Wanted
+	(*RepairReply)(nil),   // 23: homeport.replica.RepairReply
+	(*GapRequest)(nil),    // 24: homeport.replica.GapRequest
+	(*GivenUp)(nil),       // 25: homeport.replica.GivenUp
+	(*GapReply)(nil),      // 26: homeport.replica.GapReply
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
-	1,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
-	3,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Marker
-	5,  // 2: homeport.replica.Head.era:type_name -> homeport.replica.Era
-	2,  // 3: homeport.replica.Head.state:type_name -> homeport.replica.Applied
-	5,  // 4: homeport.replica.Report.era:type_name -> homeport.replica.Era
-	1,  // 5: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
-	1,  // 6: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
-	9,  // 7: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
-	8,  // 8: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
-	13, // 9: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	14, // 10: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	15, // 11: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	5,  // 12: homeport.replica.Offer.era:type_name -> homeport.replica.Era
-	2,  // 13: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	20, // 14: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	0,  // 15: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	20, // 16: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	19, // 17: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	17, // 18: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	19, // 19: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	2,  // 20: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	18, // 21: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: homeport.replica.Applied.roster:type_name -> homeport.replica.Roster
+	4,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
+	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Position
+	7,  // 3: homeport.replica.Head.era:type_name -> homeport.replica.Era
+	3,  // 4: homeport.replica.Head.state:type_name -> homeport.replica.Applied
+	6,  // 5: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
+	0,  // 6: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
+	7,  // 7: homeport.replica.Report.era:type_name -> homeport.replica.Era
+	2,  // 8: homeport.replica.Report.roster:type_name -> homeport.replica.Roster
+	2,  // 9: homeport.replica.Report.pending:type_name -> homeport.replica.Roster
+	11, // 10: homeport.replica.Pulse.handicaps:type_name -> homeport.replica.Handicap
+	10, // 11: homeport.replica.Pulse.standings:type_name -> homeport.replica.Standing
+	15, // 12: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	16, // 13: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	17, // 14: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	7,  // 15: homeport.replica.Offer.era:type_name -> homeport.replica.Era
+	3,  // 16: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	22, // 17: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 18: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	22, // 19: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	21, // 20: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	19, // 21: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	21, // 22: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 23: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	20, // 24: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	25, // 25: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	4,  // 26: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -2325,7 +2572,7 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[12].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -2335,8 +2582,8 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

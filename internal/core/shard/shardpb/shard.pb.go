@@ -38,21 +38,24 @@ const (
 	// The ruler has filed what a shard handed over before its re-seed.
 	Kind_KIND_SALVAGE Kind = 8
 	Kind_KIND_QUOTA   Kind = 9
+	// Requests that the Raft log gave up go to the ledger.
+	Kind_KIND_RESCUE Kind = 10
 )
 
 // Enum value maps for Kind.
 var (
 	Kind_name = map[int32]string{
-		0: "KIND_WRITE",
-		1: "KIND_CREATION",
-		2: "KIND_MOVE",
-		3: "KIND_TAKEOVER",
-		4: "KIND_RAISE",
-		5: "KIND_RESOLUTION",
-		6: "KIND_REJOIN",
-		7: "KIND_RESTART",
-		8: "KIND_SALVAGE",
-		9: "KIND_QUOTA",
+		0:  "KIND_WRITE",
+		1:  "KIND_CREATION",
+		2:  "KIND_MOVE",
+		3:  "KIND_TAKEOVER",
+		4:  "KIND_RAISE",
+		5:  "KIND_RESOLUTION",
+		6:  "KIND_REJOIN",
+		7:  "KIND_RESTART",
+		8:  "KIND_SALVAGE",
+		9:  "KIND_QUOTA",
+		10: "KIND_RESCUE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -65,6 +68,7 @@ var (
 		"KIND_RESTART":    7,
 		"KIND_SALVAGE":    8,
 		"KIND_QUOTA":      9,
+		"KIND_RESCUE":     10,
 	}
 )
 
@@ -123,6 +127,7 @@ type Command struct {
 	//	*Command_Doubts
 	//	*Command_SetQuota
 	//	*Command_MatchStep
+	//	*Command_Rescue
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -360,6 +365,15 @@ func (x *Command) GetMatchStep() *Step {
 	return nil
 }
 
+func (x *Command) GetRescue() *Rescue {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Rescue); ok {
+			return x.Rescue
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -480,6 +494,10 @@ type Command_MatchStep struct {
 	MatchStep *Step `protobuf:"bytes,62,opt,name=match_step,json=matchStep,proto3,oneof"`
 }
 
+type Command_Rescue struct {
+	Rescue *Rescue `protobuf:"bytes,95,opt,name=rescue,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -517,6 +535,8 @@ func (*Command_Doubts) isCommand_Body() {}
 func (*Command_SetQuota) isCommand_Body() {}
 
 func (*Command_MatchStep) isCommand_Body() {}
+
+func (*Command_Rescue) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -1421,6 +1441,51 @@ func (x *Salvage) GetIncomplete() bool {
 	return false
 }
 
+// Rescue is clients' requests that the Raft log has given up, oldest first. See rescue.go.
+type Rescue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rescue) Reset() {
+	*x = Rescue{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rescue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rescue) ProtoMessage() {}
+
+func (x *Rescue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
+func (*Rescue) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Rescue) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Seed is a piece of the ruler's snapshot.
 type Seed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1439,7 +1504,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1516,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1529,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1546,13 +1611,14 @@ type Entry struct {
 	// Of a change of the tenant's quota.
 	MaxBytes      *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes   *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
+	Rescued       []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1630,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1643,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1748,6 +1814,13 @@ func (x *Entry) GetWasMaxBytes() uint64 {
 	return 0
 }
 
+func (x *Entry) GetRescued() []*Item {
+	if x != nil {
+		return x.Rescued
+	}
+	return nil
+}
+
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1763,7 +1836,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1848,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1861,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1828,7 +1901,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1913,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1926,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Handover) GetTenant() string {
@@ -1919,7 +1992,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2004,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2017,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -1979,9 +2052,10 @@ func (x *Resolution) GetRemadeBy() uint64 {
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With its incarnation and term. A creation is given its tenant and epoch too.
-	Write          *Entry                   `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	Origin         homeportv1.Region        `protobuf:"varint,2,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
-	Offset         uint64                   `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Write  *Entry            `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	Origin homeportv1.Region `protobuf:"varint,2,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	Offset uint64            `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Zero if it was rescued from the Raft log.
 	StrandedBy     uint64                   `protobuf:"varint,4,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	State          homeportv1.StrandedState `protobuf:"varint,5,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
 	ResolvedBy     string                   `protobuf:"bytes,6,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
@@ -1994,7 +2068,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2080,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2093,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2094,7 +2168,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2180,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2193,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2164,7 +2238,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2250,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2263,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2226,7 +2300,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2312,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2325,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2285,7 +2359,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2371,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2384,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2379,7 +2453,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2465,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2478,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *State) GetAccount() *ownership.Account {
@@ -2632,7 +2706,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2718,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2731,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -2694,7 +2768,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2780,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2793,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2772,7 +2846,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2858,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2871,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -2855,7 +2929,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2941,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2954,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -2922,7 +2996,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3008,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3021,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -2973,7 +3047,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3059,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3072,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3018,7 +3092,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3104,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3117,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3064,7 +3138,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa9\t\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a'internal/core/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xdb\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3090,7 +3164,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x127\n" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
 	"\n" +
-	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x12*\n" +
+	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
+	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
@@ -3169,14 +3244,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\b \x01(\bR\n" +
-	"incomplete\"\xa5\x01\n" +
+	"incomplete\"4\n" +
+	"\x06Rescue\x12*\n" +
+	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xa5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xcc\x06\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xfc\x06\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3203,7 +3280,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vbytes_added\x18\x14 \x01(\x12R\n" +
 	"bytesAdded\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
-	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01B\f\n" +
+	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12.\n" +
+	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescuedB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"u\n" +
@@ -3327,7 +3405,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor*\xb5\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor*\xc6\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -3341,7 +3419,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fKIND_RESTART\x10\a\x12\x10\n" +
 	"\fKIND_SALVAGE\x10\b\x12\x0e\n" +
 	"\n" +
-	"KIND_QUOTA\x10\tB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"KIND_QUOTA\x10\t\x12\x0f\n" +
+	"\vKIND_RESCUE\x10\n" +
+	"B3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -3356,7 +3436,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3373,36 +3453,37 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Takeover)(nil),                   // 12: homeport.shard.Takeover
 	(*Step)(nil),                       // 13: homeport.shard.Step
 	(*Salvage)(nil),                    // 14: homeport.shard.Salvage
-	(*Seed)(nil),                       // 15: homeport.shard.Seed
-	(*Entry)(nil),                      // 16: homeport.shard.Entry
-	(*Undo)(nil),                       // 17: homeport.shard.Undo
-	(*Handover)(nil),                   // 18: homeport.shard.Handover
-	(*Resolution)(nil),                 // 19: homeport.shard.Resolution
-	(*Item)(nil),                       // 20: homeport.shard.Item
-	(*Watch)(nil),                      // 21: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 22: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 23: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 24: homeport.shard.Namesakes
-	(*State)(nil),                      // 25: homeport.shard.State
-	(*Replay)(nil),                     // 26: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 27: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 28: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 29: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 30: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 31: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 32: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 33: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 34: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 35: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 36: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),          // 37: homeport.ownership.Account
-	(*homeportv1.Op)(nil),              // 38: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 39: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 40: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 41: homeport.v1.Loss
+	(*Rescue)(nil),                     // 15: homeport.shard.Rescue
+	(*Seed)(nil),                       // 16: homeport.shard.Seed
+	(*Entry)(nil),                      // 17: homeport.shard.Entry
+	(*Undo)(nil),                       // 18: homeport.shard.Undo
+	(*Handover)(nil),                   // 19: homeport.shard.Handover
+	(*Resolution)(nil),                 // 20: homeport.shard.Resolution
+	(*Item)(nil),                       // 21: homeport.shard.Item
+	(*Watch)(nil),                      // 22: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 23: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 24: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 25: homeport.shard.Namesakes
+	(*State)(nil),                      // 26: homeport.shard.State
+	(*Replay)(nil),                     // 27: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 28: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 29: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 30: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 31: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 32: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 33: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 34: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 35: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 36: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 37: homeport.v1.ResolveRequest
+	(*ownership.Account)(nil),          // 38: homeport.ownership.Account
+	(*homeportv1.Op)(nil),              // 39: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 40: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 41: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 42: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	33, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	34, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -3413,54 +3494,57 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	12, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
 	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	15, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	31, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	32, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	16, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	32, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	33, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	3,  // 16: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 17: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	34, // 18: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	35, // 19: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	34, // 20: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	36, // 21: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	34, // 22: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	37, // 23: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
-	16, // 24: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	34, // 25: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	25, // 26: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 27: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	38, // 28: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	17, // 29: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	18, // 30: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	19, // 31: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	39, // 32: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	34, // 33: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	34, // 34: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	34, // 35: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	34, // 36: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	34, // 37: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	40, // 38: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	16, // 39: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	34, // 40: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	40, // 41: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	22, // 42: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	23, // 43: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	37, // 44: homeport.shard.State.account:type_name -> homeport.ownership.Account
-	27, // 45: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	28, // 46: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	30, // 47: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	29, // 48: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	39, // 49: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	26, // 50: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	39, // 51: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	41, // 52: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	30, // 53: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	15, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	3,  // 17: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 18: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	35, // 19: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	36, // 20: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	35, // 21: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	37, // 22: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	35, // 23: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	38, // 24: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	17, // 25: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	35, // 26: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	21, // 27: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	26, // 28: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 29: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	39, // 30: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	18, // 31: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	19, // 32: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	20, // 33: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	40, // 34: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	21, // 35: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	35, // 36: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	35, // 37: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	35, // 38: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	35, // 39: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	35, // 40: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	41, // 41: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	17, // 42: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	35, // 43: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	41, // 44: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	23, // 45: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	24, // 46: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	38, // 47: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	28, // 48: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	29, // 49: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	31, // 50: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	30, // 51: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	40, // 52: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	27, // 53: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	40, // 54: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	42, // 55: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	31, // 56: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3488,16 +3572,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Doubts)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
+		(*Command_Rescue)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,142 @@
+package core_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// loseEntry stops a region, and starts it with the same bit of a key's write flipped in all its Raft logs.
+func (c *cluster) loseEntry(region pb.Region, key string) {
+	c.spoilLogs(key, region)
+	c.restartWith(region, c.disks(region))
+}
+
+// wantLedger waits until both regions have the same items, which are named by their keys and their states.
+func (c *cluster) wantLedger(want string) []*pb.StrandedWrite {
+	c.Helper()
+	c.converge()
+	c.Run(5 * time.Second)
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		var got []string
+		for _, item := range c.ledger(region) {
+			name := item.Tenant
+			for _, op := range item.Ops {
+				name = op.Key
+			}
+			got = append(got, fmt.Sprintf("%s:%s", name, item.State.Name()))
+		}
+		equal(c, "the ledger of "+region.Name(), strings.Join(got, " "), want)
+	}
+	return c.ledger(east)
+}
+
+func oneShard(t *testing.T) *cluster {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes = 1, 64<<20 }) // so that no checkpoint comes between
+	c.create("acme", east)
+	c.checkpoint()
+	return c
+}
+
+func TestWritesAfterALostEntryGoToTheLedger(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.must(east, put("acme", "a", `1`, ""))
+	c.must(east, put("acme", "b", `2`, "retried"))
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "refused", `3`, ""), "*"))
+	token := c.must(east, put("acme", "a", `4`, "")).GetCommit().Token
+	c.loseEntry(east, "lost")
+	c.heal()
+
+	items := c.wantLedger("a:open b:open refused:open a:open")
+	if refused := items[2]; !refused.OutcomeUnknown || refused.Ops[0].IfMatch != "*" || refused.Token != "" {
+		t.Fatalf("an operator cannot tell that its client may have been refused: %v", refused)
+	}
+	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", token))
+	c.must(east, put("acme", "b", `2`, "retried"))
+	c.must(west, force(items[0].Id))
+	c.must(east, force(items[3].Id))
+	c.restartWith(east, c.disks(east))
+	c.wantLedger("a:replayed b:superseded refused:open a:replayed")
+	c.readsEverywhere(west, "a", `4`)
+}
+
+func TestALostEntryAndThoseAfterItComeFromTheOtherRegionIfTheyGotThere(t *testing.T) {
+	c := oneShard(t)
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "refused", `3`, ""), "*"))
+	c.must(east, put("acme", "crossed", `1`, ""))
+	c.converge()
+	c.cut()
+	c.must(east, put("acme", "a", `2`, ""))
+	c.loseEntry(east, "lost")
+	c.heal()
+
+	c.must(east, force(c.wantLedger("a:open")[0].Id))
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		c.readsEverywhere(region, "lost", scrambled("lost"))
+		c.readsEverywhere(region, "crossed", `1`)
+		c.readsEverywhere(region, "a", `2`)
+	}
+}
+
+func TestWritesAfterALostEntryReachTheLedgerOfARegionThatHasTakenOver(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	c.must(east, put("acme", "stranded", `1`, ""))
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.must(east, put("acme", "a", `2`, ""))
+	c.spoilLogs("lost", east)
+	disks := c.disks(east)
+	c.kill(east)
+	c.heal()
+	c.awaitOwner("acme", west)
+	c.restartWith(east, disks)
+	c.wantLedger("stranded:open a:open")
+}
+
+func TestATenantThatWasCreatedAfterALostEntryComesBackWithItsWrites(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.must(east, creation("zeta", east))
+	c.must(east, put("zeta", "a", `1`, ""))
+	c.loseEntry(east, "lost")
+	c.heal()
+	for _, item := range c.wantLedger("zeta:open a:open") {
+		c.must(east, force(item.Id))
+	}
+	c.wantLedger("zeta:replayed a:replayed")
+	equal(c, "the record", string(c.must(west, get("zeta", "a", "")).GetGet().Value), `1`)
+}
+
+// Enough has been written for the shard to pack with a dictionary, which it adopts after the entry that is lost, and for
+// the writes to be filed in several pieces.
+func TestWritesAfterALostEntryAreUnpackedWithADictionaryThatWasGivenUpToo(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	const writes = 900
+	document := func(i int) string {
+		return fmt.Sprintf(`{"status":"awaiting the buyer's confirmation","warehouse":"north","notes":[%s,%s,%s]}`,
+			scrambled(fmt.Sprint(i)), scrambled(fmt.Sprint(-i)), scrambled(fmt.Sprint(i, i)))
+	}
+	for i := range writes {
+		c.must(east, put("acme", fmt.Sprint(i), document(i), ""))
+	}
+	c.loseEntry(east, "lost")
+	c.heal()
+	c.converge()
+	c.Run(10 * time.Second)
+	equal(c, "the count of items", len(c.ledger(east)), writes)
+	for i, item := range c.ledger(east) {
+		equal(c, "the document", string(item.Ops[0].Value), document(i))
+	}
+}
