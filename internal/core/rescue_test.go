@@ -140,3 +140,33 @@ func TestWritesAfterALostEntryAreUnpackedWithADictionaryThatWasGivenUpToo(t *tes
 		equal(c, "the document", string(item.Ops[0].Value), document(i))
 	}
 }
+
+// East's three logs lose one entry and West's another. The write in West's is intact only beyond the gap in East's.
+func TestAWriteSurvivesALostEntryInEachRegion(t *testing.T) {
+	c := oneShard(t)
+	c.create("zeta", west)
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.converge()
+	c.must(west, put("zeta", "x", scrambled("x"), ""))
+	c.must(west, put("zeta", "y", `1`, ""))
+	c.must(east, put("acme", "a", `2`, ""))
+	c.converge()
+	c.spoilLogs("lost", east)
+	c.spoilLogs("x", west)
+	eastDisks, westDisks := c.disks(east), c.disks(west)
+	c.kill(west)
+	c.restartWith(east, eastDisks)
+	c.restartWith(west, westDisks)
+	c.converge()
+	c.Run(5 * time.Second)
+	for _, item := range c.ledger(east) {
+		c.must(east, force(item.Id))
+	}
+	c.converge()
+	c.readsEverywhere(east, "lost", scrambled("lost"))
+	c.readsEverywhere(west, "a", `2`)
+	for key, want := range map[string]string{"x": scrambled("x"), "y": `1`} {
+		equal(c, "record "+key, string(c.must(east, get("zeta", key, "")).GetGet().Value), want)
+	}
+	equal(c, "the count of writes", c.tenant(east, "zeta").Seq+c.tenant(east, "acme").Seq, 4)
+}

@@ -24,7 +24,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: cut the log off at a gap",
-		[]edit{{"replica/gap.go", "l.fragments = pieces", "l.fragments = nil"}},
+		[]edit{{"replica/gap.go", "l.fragments = append(pieces, readable(l.fragments)...)", "l.fragments, _ = nil, pieces"}},
 		catcher{"internal/core/replica", "TestThreeLogsThatAreDamagedInDifferentEntriesMendEachOther"},
 	},
 	{
@@ -49,7 +49,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget the entries of a log that is erased",
-		[]edit{{"replica/rebuild.go", "s.erased[id] = append(s.erased[id], f.slots...)", "_ = f"}},
+		[]edit{{"replica/erase.go", "g.log.keep(replaced, &fragment{slots: g.log.slots})", ""}},
 		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
 	},
 	{
@@ -64,12 +64,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take a read error for the end of the log",
-		[]edit{{"replica/replay.go", "next == nil && !whole,", "false && !whole,"}},
+		[]edit{{"replica/replay.go", "!known && !whole ||", "false && !whole ||"}},
 		catcher{"internal/core/replica", "TestAnEndThatCannotBeReadIsAGap"},
 	},
 	{
 		"repair: offer entries that were cut off, although the log has changed since",
-		[]edit{{"replica/replay.go", "delete(r.cutOff, id)", "_ = id"}},
+		[]edit{{"replica/replay.go", "k.Reason = overtaken", "_ = k"}},
 		catcher{"internal/core/replica", "TestEntriesThatCanBeReadAgainAreOfferedToOthersOnly"},
 	},
 	{
@@ -99,13 +99,38 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget a log that its store is too old for",
-		[]edit{{"replica/disk.go", "c.log.keepOrphans()", ""}},
+		[]edit{{"replica/log.go", "l.keep(givenUp, &fragment{slots: l.slots})", ""}},
 		catcher{"internal/core/replica", "TestALogThatItsStoreIsTooOldForStillFillsGaps"},
 	},
 	{
-		"repair: forget the entries that a full disk refused",
-		[]edit{{"replica/givenup.go", "h.m.After(givenUpRetry, func() { g.keepGivenUp(entries, func() {}) })", ""}},
-		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpOnAFullDiskAreWrittenOnceThereIsRoom"},
+		"repair: write over a segment that a log keeps",
+		[]edit{{"replica/logstore.go", "if s.keeps(seg.number) {", "if false {"}},
+		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpStayOnDiskUntilTheyAreRescued"},
+	},
+	{
+		"repair: forget at a start the entries beyond a gap whose segments were retired",
+		[]edit{{"replica/replay.go", "l.recoverFragments()", ""}},
+		catcher{"internal/core/replica", "TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess"},
+	},
+	{
+		"repair: erase a replica that has moved away before its writes are rescued",
+		[]edit{{"replica/report.go", " && g.rescued(from.name)", ""}},
+		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway"},
+	},
+	{
+		"repair: rescue writes that the group has applied",
+		[]edit{{"replica/rescue.go", "if !inHistory(g.applied, w.Entry) {", "if true {"}},
+		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
+	},
+	{
+		"repair: file writes that the other region has sent back",
+		[]edit{{"shard/rescue.go", "had := r.reachedOutbox(rescue.Items)", "had := 0"}},
+		catcher{"internal/core", "TestALostEntryAndThoseAfterItComeFromTheOtherRegionIfTheyGotThere"},
+	},
+	{
+		"repair: file a rescued write once for each replica",
+		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, c.wasRescued)", "r.Items"}, {"shard/rescue.go", "c.get(c.item(nameOf(item))) == nil", "true"}},
+		catcher{"internal/core", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{
 		"repair: fill a gap with a mended entry of another term",

@@ -192,7 +192,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "return c.addItem(in, p, e)", ""}},
+		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn c.addItem(in, p, e)", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
 		simulator,
 	},
 	{

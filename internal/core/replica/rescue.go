@@ -43,12 +43,12 @@ const (
 	rereadAfter = 30 * second
 )
 
-// rescue is how far a replica has come with the first stretch that it gave up.
+// rescue is how far a replica has come with the stretches that it gave up.
 type rescue struct {
 	busy bool
 	at   ticks // no sooner
-	of   *replicapb.Kept
-	// unsent has the writes of each fragment, oldest first. whole says that the disk returned all of the stretch.
+	of   []*replicapb.Kept
+	// unsent has the writes of each fragment, oldest first. whole says that the disk returned all their bytes.
 	unsent [][]*replicapb.GivenUp
 	whole  bool
 }
@@ -71,18 +71,19 @@ func (l *raftLog) hasGivenUp() bool { return len(keptFor(l.head.Kept, givenUp, o
 func (g *Group) rescued(leader string) bool {
 	r, stretches := &g.rescue, keptFor(g.log.head.Kept, givenUp, overtaken)
 	state, can := g.state.(Rescuer)
+	beforeALoss := func(k *replicapb.Kept) bool { return lastMark(k.Lineage) != lastMark(g.applied.Lineage) }
 	switch {
 	case len(stretches) == 0:
 		return true
 	case r.busy || g.host.now < r.at:
-	case !can || g.status.Ready && lastMark(g.applied.Lineage) == lastMark(stretches[0].Lineage): // no Restart since may have lost anything
-		g.finishRescue(stretches[0])
-	case r.of != stretches[0]:
-		g.readGivenUp(state, stretches[0])
+	case !can || g.status.Ready && !slices.ContainsFunc(stretches, beforeALoss):
+		g.finishRescue()
+	case !slices.Equal(r.of, stretches):
+		g.readGivenUp(state, stretches)
 	case len(r.unsent) > 0:
 		g.sendGivenUp(leader)
 	case r.whole:
-		g.finishRescue(r.of)
+		g.finishRescue()
 	default:
 		g.logger().Error("the disk fails to read entries that were given up; see docs/runbooks/damaged-data.md")
 		*r = rescue{at: g.host.now + rereadAfter}
@@ -91,18 +92,24 @@ func (g *Group) rescued(leader string) bool {
 }
 
 // finishRescue leaves the entries for the search of the logs.
-func (g *Group) finishRescue(done *replicapb.Kept) {
-	others := slices.DeleteFunc(slices.Clone(g.log.head.Kept), func(k *replicapb.Kept) bool { return k == done })
-	g.log.setKept(append(others, &replicapb.Kept{Reason: replaced, From: done.From, To: done.To, Lineage: done.Lineage}))
+func (g *Group) finishRescue() {
+	kept := keptFor(g.log.head.Kept, replaced, beyondGap)
+	for _, k := range keptFor(g.log.head.Kept, givenUp, overtaken) {
+		kept = append(kept, &replicapb.Kept{Reason: replaced, From: k.From, To: k.To, Lineage: k.Lineage})
+	}
+	g.log.setKept(kept)
 	g.rescue = rescue{}
 }
 
-func (g *Group) readGivenUp(state Rescuer, k *replicapb.Kept) {
-	reader, read := g.host.logs.reader(), rescue{of: k}
+func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
+	reader, read := g.host.logs.reader(), rescue{of: stretches, whole: true}
 	g.rescue.busy = true
 	g.host.offLoop(func() (err error) {
 		var found []*fragment
-		found, read.whole = reader.readKept(g.id, k)
+		for _, k := range stretches {
+			more, whole := reader.readKept(g.id, k)
+			found, read.whole = append(found, more...), read.whole && whole
+		}
 		read.unsent, err = extractWrites(state, found)
 		return err
 	}, func(err error) {

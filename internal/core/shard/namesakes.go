@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -17,6 +19,9 @@ import (
 func replayKey(item *shardpb.Item) string {
 	if key := item.Write.IdempotencyKey; key != "" {
 		return key
+	}
+	if isRescued(item) {
+		return fmt.Sprintf("rescued:%d:%x", item.Write.UnixMs, item.Write.Fingerprint)
 	}
 	return "stranded:" + itemPosition(item).ETag()
 }

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // If an entry of the Raft log is lost on all three replicas, the commands after it cannot be applied (replica/rescue.go).
@@ -17,8 +18,11 @@ import (
 // ledger, by an entry of the outbox, so that both regions have them.
 //
 // Such an item is a request, and not a write: nobody knows what its client was answered, nor what it overwrote. It has
-// no seq and no token, keeps its conditions, and is replayed only by force. In place of a position in the outbox, it is
-// named by its order in the Raft log and the ID of its command, which are the same whichever replica sends it.
+// no seq and no token, keeps its conditions, and is replayed only by force. Its name ends in its order in the Raft log
+// and the ID of its command, in place of a position in the outbox.
+//
+// The commands may include batches of the other region's log. That region sends those again, unless it has lost them
+// too, and then they are filed as well. Both regions may file the same request, so it is known by its time and its content.
 
 // clockSlackMs is how far back in time the outbox is searched beyond a command, since leaders' clocks differ.
 const clockSlackMs = 60_000
@@ -26,91 +30,147 @@ const clockSlackMs = 60_000
 // isRescued reports whether an item was filed here, and not by a takeover.
 func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 
-// Extract implements replica.Rescuer. Each write is an Item.
+// Extract implements replica.Rescuer. Each write is a Rescue.
 func (s *Shard) Extract(proposals []replica.Proposal) ([][]byte, error) {
 	view := s.behind.Load()
 	if view.Account == nil {
-		return nil, errors.New("the shard is not loaded")
+		return nil, errUnsettled
 	}
-	src, adopted := source{keys: view.keys, from: s.group.Store()}, map[packing.ID][]byte{}
-	parsed := map[packing.ID]*packing.Dictionary{}
-	unpack := func(packed []byte) (_ []byte, err error) {
-		id := packing.Needs(packed)
-		if id != 0 && parsed[id] == nil {
-			if adopted[id] == nil {
-				adopted[id] = src.get(src.dictionaryKey(id))
-			}
-			if parsed[id], err = packing.Parse(adopted[id]); err != nil {
-				return nil, err
-			}
-		}
-		return packing.Unpack(nil, parsed[id], packed)
+	x := extraction{
+		source: source{keys: view.keys, from: s.group.Store()},
+		stored: map[packing.ID][]byte{}, parsed: map[packing.ID]*packing.Dictionary{},
 	}
-	writes := make([][]byte, len(proposals))
+	rescues := make([]shardpb.Rescue, len(proposals))
 	for i, p := range proposals {
-		var command shardpb.Command
-		src.check(command.UnmarshalVTUnsafe(p.Data))
-		if stored := command.GetDictionary(); stored != nil {
-			adopted[packing.IDOf(stored)] = stored
-		}
-		e, err := requestIn(&command, unpack)
-		if err != nil && src.err == nil {
-			s.m.Log().Error("a write is lost with the dictionary that it was packed with", "shard", s.ID, "tenant", command.GetCommit().GetTenant())
-		} else if e != nil {
-			e.UnixMs, e.Incarnation = command.UnixMs, p.Order
-			writes[i] = codec.Encode(&shardpb.Item{Write: e, Origin: s.region, Offset: command.Id})
-		}
+		rescues[i].Items = x.itemsOf(p, s.region)
 	}
-	if s.ahead.Load().interruptions != view.interruptions {
-		src.check(errors.New("the shard was replaced meanwhile"))
+	writes, unreadable := make([][]byte, len(proposals)), 0
+	for i := range rescues {
+		r, all := &rescues[i], len(rescues[i].Items)
+		if r.Items = slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return !x.unpackOps(item) }); len(r.Items) > 0 {
+			writes[i] = codec.Encode(r)
+		}
+		unreadable += all - len(r.Items)
 	}
-	return writes, src.err
+	// A re-seed may bring a dictionary that is missing.
+	if s.ahead.Load().interruptions != view.interruptions || unreadable > 0 && (!view.Writable() || view.Regaining()) {
+		x.check(errUnsettled)
+	}
+	if unreadable > 0 && x.err == nil {
+		s.m.Log().Error("writes that were given up cannot be unpacked, since their dictionary is lost", "shard", s.ID, "writes", unreadable)
+	}
+	return writes, x.err
 }
 
-// requestIn returns the write or the creation that a command asks for, or nil.
-func requestIn(command *shardpb.Command, unpack func([]byte) ([]byte, error)) (*shardpb.Entry, error) {
-	if r := command.GetCreate(); r != nil {
-		return &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Tenant: r.Tenant, Handovers: []*shardpb.Handover{{Tenant: r.Tenant, Home: r.Home}}}, nil
+var errUnsettled = errors.New("the shard is being loaded or replaced")
+
+// extraction has the dictionaries of the store, and those that were given up with the writes.
+type extraction struct {
+	source
+	stored map[packing.ID][]byte
+	parsed map[packing.ID]*packing.Dictionary
+}
+
+// itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
+func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shardpb.Item) {
+	var command shardpb.Command
+	x.check(command.UnmarshalVTUnsafe(p.Data))
+	e := &shardpb.Entry{UnixMs: command.UnixMs, Incarnation: p.Order, Fingerprint: command.Fingerprint}
+	switch body := command.Body.(type) {
+	case *shardpb.Command_Commit:
+		e.Tenant, e.Ops, e.IdempotencyKey = body.Commit.Tenant, body.Commit.Ops, body.Commit.IdempotencyKey
+	case *shardpb.Command_Create:
+		e.Kind, e.Tenant = shardpb.Kind_KIND_CREATION, body.Create.Tenant
+		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home}}
+	case *shardpb.Command_Batch:
+		return x.itemsOfBatch(body.Batch)
+	case *shardpb.Command_Dictionary:
+		x.stored[packing.IDOf(body.Dictionary)] = body.Dictionary
+		return nil
+	default:
+		return nil
 	}
-	r := command.GetCommit()
-	if r == nil {
-		return nil, nil
-	}
-	for _, op := range r.Ops {
-		document, err := unpack(op.Value)
-		if err != nil {
-			return nil, err
+	return []*shardpb.Item{{Write: e, Origin: here, Offset: command.Id}}
+}
+
+func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
+	incarnation := b.Follows
+	for i, raw := range b.Entries {
+		var e shardpb.Entry
+		x.check(e.UnmarshalVTUnsafe(raw))
+		for _, stored := range e.Dictionaries {
+			x.stored[packing.IDOf(stored)] = stored
 		}
+		if incarnation = cmp.Or(e.Incarnation, incarnation); e.Kind == shardpb.Kind_KIND_CREATION {
+			e.Tenant = e.Handovers[0].Tenant
+		} else if e.Kind != shardpb.Kind_KIND_WRITE {
+			continue
+		}
+		items = append(items, &shardpb.Item{Origin: b.Origin, Offset: b.First + uint64(i), Write: &shardpb.Entry{
+			Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: incarnation, Term: b.Term, Tenant: e.Tenant, Handovers: e.Handovers,
+			Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint,
+		}})
+	}
+	return items
+}
+
+// unpackOps makes an item readable without any dictionary, and reports whether it could.
+func (x *extraction) unpackOps(item *shardpb.Item) bool {
+	for _, op := range item.Write.Ops {
+		id := packing.Needs(op.Value)
+		if _, known := x.parsed[id]; id != 0 && !known {
+			if x.stored[id] == nil {
+				x.stored[id] = x.get(x.dictionaryKey(id))
+			}
+			x.parsed[id], _ = packing.Parse(x.stored[id]) // it is nil if the dictionary is lost
+		}
+		if id != 0 && x.parsed[id] == nil {
+			return false
+		}
+		document, err := packing.Unpack(nil, x.parsed[id], op.Value)
+		x.check(err)
 		op.Value = packing.Pack(nil, document)
 	}
-	return &shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: command.Fingerprint}, nil
+	return true
 }
 
-// Rescue implements replica.Rescuer. It waits until the shard is writable, and so has what the other region had of its outbox.
+// Rescue implements replica.Rescuer. It waits until the shard has all that the other region has of either log.
 func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
-	var items []*shardpb.Item
-	var had int
-	var ok bool
+	rescue := &shardpb.Rescue{}
+	var settled, hadFirst bool
 	s.m.Go(func() {
-		ok = s.look(func(r *reading) {
+		read := s.look(func(r *reading) {
 			for _, write := range writes {
-				item := &shardpb.Item{}
-				r.check(item.UnmarshalVT(write))
-				items = append(items, item)
+				r.check(rescue.UnmarshalVT(write)) // decoding adds to what a message has
 			}
-			if had = -1; r.err == nil && r.view.Writable() {
-				had = r.reachedOutbox(items)
+			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
+				had := r.reachedOutbox(rescue.Items)
+				rescue.Items, hadFirst, settled = slices.DeleteFunc(rescue.Items[had:], r.view.received), had > 0, true
 			}
 		})
+		settled = settled && read
 	}, func() {
-		if !ok || had < 0 || had == len(items) {
-			done(ok && had >= 0, true)
+		if !settled || len(rescue.Items) == 0 {
+			done(settled, hadFirst)
 			return
 		}
-		s.Propose(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items[had:]}}}, func(r Result) {
-			done(r.Response == nil, had > 0)
-		})
+		s.Propose(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: rescue}}, func(r Result) { done(r.Response == nil, hadFirst) })
 	})
+}
+
+// received reports whether an item is of the other region's log, and has come again.
+func (v *view) received(item *shardpb.Item) bool {
+	fate := v.Fate(itemPosition(item))
+	return item.Origin != v.Region && (fate == ownership.Served || fate == ownership.Stranded)
+}
+
+// mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.
+func (v *view) mayYetArrive(item *shardpb.Item) bool {
+	p := itemPosition(item)
+	if p.Origin == v.Region || v.Inbox.Has(p.Incarnation, p.Offset) {
+		return false
+	}
+	return v.Regaining() || v.CutOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
 }
 
 // request is what a command and the entry that it made have in common.
@@ -166,6 +226,9 @@ func (c *change) rescue(r *shardpb.Rescue) Result {
 	}
 	for _, item := range e.Rescued {
 		item.Write.Epoch, item.Write.Term = c.tenants.current(item.Write.Tenant).epoch, c.account.Term
+		if item.Origin != c.here {
+			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
+		}
 	}
 	c.append(e)
 	var filed filing
@@ -180,10 +243,11 @@ func (c *change) wasRescued(item *shardpb.Item) bool {
 	if isCreation(item) && judgeCreation(item, c.tenants.current(tenant)).made {
 		return true
 	}
-	// A name has the tenant's epoch at the time of filing, so only its end is the same each time.
-	identity := nameOf(item)[len(itemPrefix(tenant, 0, 0)):]
 	names := slices.Concat(c.findNamesakes(hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)
-	return slices.ContainsFunc(names, func(name []byte) bool { return bytes.HasSuffix(name, identity) })
+	return slices.ContainsFunc(names, func(name []byte) bool {
+		var other shardpb.Item
+		return c.load(c.item(name), &other) && requestOf(other.Write) == requestOf(item.Write)
+	})
 }
 
 // enactRescue is never undone, and is repeated if a takeover strands the entry.

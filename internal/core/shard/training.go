@@ -43,7 +43,13 @@ func (s *Shard) sample(document []byte, current *packing.Dictionary) {
 	var better *packing.Dictionary
 	s.m.Go(func() { better = s.dictionaries.library.Improve(current, samples) }, func() {
 		if t.busy = false; better != nil && s.status.Leading {
-			s.Propose(&shardpb.Command{Body: &shardpb.Command_Dictionary{Dictionary: better.Bytes()}}, func(Result) {})
+			// Every later write needs it, so it goes in two entries of the Raft log, in case one is lost (rescue.go).
+			adopt := &shardpb.Command{Body: &shardpb.Command_Dictionary{Dictionary: better.Bytes()}}
+			s.Propose(adopt, func(r Result) {
+				if r.Response == nil {
+					s.Propose(adopt, func(Result) {})
+				}
+			})
 		}
 	})
 }
