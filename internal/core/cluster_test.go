@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/witness"
@@ -35,7 +37,9 @@ type node struct {
 	// watermark is the machine's memory, which a power loss clears.
 	watermark [replica.WatermarkBytes]byte
 	machine   *sim.Machine
-	core      *core.Core
+	// fault, if set at a start, sees each operation on the disk, and may fail it.
+	fault func(errorfs.Op) error
+	core  *core.Core
 }
 
 func newCluster(t *testing.T, configure ...func(*core.Config)) *cluster {
@@ -93,6 +97,9 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *memfs.FS) {
 	config.Watermark = n.watermark[:]
 	var err error
 	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
+	if n.fault != nil {
+		config.FS = disk.Faulty(n.fault)
+	}
 	if n.core, err = core.Start(n.machine, config); err != nil {
 		c.Fatal(err)
 	}

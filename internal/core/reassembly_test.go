@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -179,9 +182,9 @@ func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 	}
 }
 
+// pushOutOfTheRaftLog writes so much that the log no longer reaches back to what came before.
 func (c *cluster) pushOutOfTheRaftLog() {
-	for i := range 300 {
-		c.must(east, put("acme", "filler", `[`+strings.Repeat(scrambled(fmt.Sprint(i))+",", 3)+scrambled(fmt.Sprint(-i))+`]`, ""))
+	for i := range 1500 {
 		c.must(east, put("acme", "filler", "["+scrambled(fmt.Sprint("a", i))+","+scrambled(fmt.Sprint("b", i))+"]", ""))
 	}
 	c.checkpoint()
@@ -228,6 +231,29 @@ func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
 	c.start(east)
 	c.converge()
 	c.readsEverywhere(west, "b", scrambled("b"))
+}
+
+// A re-seed would give up bytes that the disks still have.
+func TestAShardWhoseDisksRefuseReadsWaitsForThem(t *testing.T) {
+	c, failing := stocked(t), true
+	c.cut()
+	c.putEach("x")
+	c.checkpoint()
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		n.fault = func(op errorfs.Op) error {
+			if failing && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, storeFolder+"0-") {
+				return syscall.EIO
+			}
+			return nil
+		}
+	}
+	c.start(east)
+	c.heal()
+	c.checkpoint()
+	failing = false
+	c.converge()
+	c.readsEverywhere(west, "x", scrambled("new x"))
 }
 
 // The entry of the write to "y" is gone from all three outboxes, and its record is not.

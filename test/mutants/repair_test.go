@@ -83,6 +83,36 @@ var repairMutants = []mutant{
 		catcher{"internal/core/shard", "TestAShardThatGaveUpItsUndoNeverTakesOver"},
 	},
 	{
+		"repair: reassemble a shard for a region that has nothing",
+		[]edit{{"ownership/account.go", "return !a.unfit() && !twin.trimmedPast(a)", "return true"}},
+		catcher{"internal/core", "TestAStoppedShardDoesNotGiveWayToOneThatHasNothing"},
+	},
+	{
+		"repair: reassemble a shard while its disks only refuse reads",
+		[]edit{{"engine/damage.go", "return !refused(d.Cause)", "return true"}},
+		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsForThem"},
+	},
+	{
+		"repair: leave the holes of one replica unfilled",
+		[]edit{{"replica/reassemble.go", "s.donor+1 < len(r.donors)", "false"}},
+		catcher{"internal/core", "TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite"},
+	},
+	{
+		"repair: say that a record is missing which was lost before a re-seed",
+		[]edit{{"shard/snapshot.go", "return standIn(n.lost[string(d.Key)])", "return nil"}},
+		catcher{"internal/core", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
+	},
+	{
+		"repair: store zeros in place of a lost value's remains",
+		[]edit{{"engine/segments/draft.go", "copy(stored, remains)", ""}},
+		catcher{"internal/core", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},
+	},
+	{
+		"repair: look for a value only through the index",
+		[]edit{{"replica/rebuild.go", "g.savedKeys().FindUnindexed(damage, values)", ""}},
+		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},
+	},
+	{
 		"repair: undo a write over a lost record",
 		[]edit{{"ownership/meet.go", ", a.IrreversibleAt)", ")"}},
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
