@@ -90,7 +90,13 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,
 		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
-		RemoteReplicas: link.RemoteReplicas, CanReseed: link.CanReseed, Recall: shard.Recall, Rebuild: shard.Rebuild,
+		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild,
+		CanReseed: func(id replica.GroupID) bool {
+			if id == replica.DirectoryGroup {
+				return d.RemoteIsLed()
+			}
+			return link.CanReseed(id)
+		},
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			if g.ID() == replica.DirectoryGroup {
 				return d.NewStateMachine(g)

@@ -182,6 +182,29 @@ func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 	}
 }
 
+func TestADirectoryOfWhichNothingCanBeReadFormsAfresh(t *testing.T) {
+	c := stocked(t)
+	c.pushOutOfTheRaftLog()
+	c.cut()
+	unsent := c.putEach("x")
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		for _, name := range []string{"MANIFEST-65534", "MANIFEST-65534.mirror"} {
+			if err := n.disk.Spoil(storeFolder+name, func(data []byte) { clear(data) }); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.start(east)
+	c.heal()
+	c.converge()
+	if c.do(west, get("acme", "x", unsent["x"])).GetError() != nil && len(c.filed()) == 0 {
+		t.Fatal("the write that had not crossed the link is lost")
+	}
+	c.insist(east, put("acme", "after", "1", ""), "")
+	c.eventually("no damage is left", c.undamaged)
+}
+
 // pushOutOfTheRaftLog writes so much that the log no longer reaches back to what came before.
 func (c *cluster) pushOutOfTheRaftLog() {
 	for i := range 1500 {
@@ -231,6 +254,26 @@ func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
 	c.start(east)
 	c.converge()
 	c.readsEverywhere(west, "b", scrambled("b"))
+}
+
+// Neither region could send the other a snapshot, so neither may give way.
+func TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan(t *testing.T) {
+	c := stocked(t)
+	for i := range 300 {
+		c.must(east, put("acme", fmt.Sprint("k", i), fmt.Sprintf(`"small %d."`, i), ""))
+	}
+	c.checkpoint()
+	c.checkpoint()
+	for _, region := range []pb.Region{east, west} {
+		for _, n := range c.nodes[region] {
+			n.kill()
+			c.spoilText(n, "small 150.")
+		}
+		c.start(region)
+	}
+	c.Run(50 * time.Second)
+	c.readsEverywhere(east, "a", scrambled("a"))
+	c.readsEverywhere(west, "a", scrambled("a"))
 }
 
 // A re-seed would give up bytes that the disks still have.

@@ -113,6 +113,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},
 	},
 	{
+		"repair: give way to a region that cannot send a snapshot",
+		[]edit{{"mirror/peer.go", "!h.CannotSeed && ", ""}},
+		catcher{"internal/core", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},
+	},
+	{
+		"repair: wait for ever for a directory that no replica can read",
+		[]edit{{"core.go", "return d.RemoteIsLed()", "return false"}},
+		catcher{"internal/core", "TestADirectoryOfWhichNothingCanBeReadFormsAfresh"},
+	},
+	{
 		"repair: undo a write over a lost record",
 		[]edit{{"ownership/meet.go", ", a.IrreversibleAt)", ")"}},
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},

@@ -84,9 +84,15 @@ func (s *Service) offer(to machine.Peer, edition, nonce uint64) {
 	s.m.Send(to, machine.TopicAtlas, codec.Encode(e))
 }
 
+// RemoteIsLed reports whether the other region's directory has lately looked for this one's leader here. It asks one node after another.
+func (s *Service) RemoteIsLed() bool {
+	return s.pulledAt != 0 && s.m.Now().Sub(s.pulledAt) < 10*pullGap
+}
+
 func (s *Service) receiveFar(from machine.Sender, e *directorypb.Exchange) {
 	st := s.steward
 	if e.Pull != nil {
+		s.pulledAt = s.m.Now()
 		s.offer(from.Peer, *e.Pull, s.nonceFor(e.Nonce))
 	}
 	switch {

@@ -58,6 +58,7 @@ type Service struct {
 	near, far  feed
 	view       atomic.Pointer[view]
 	knowsPlace atomic.Bool
+	pulledAt   machine.Instant // by the other region
 	saved      chartFile
 	agent      agent
 	convener   convener

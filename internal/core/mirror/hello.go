@@ -31,7 +31,8 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.marks.delivered.reached.encode(), Received: s.marks.received.reached.encode(),
-		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a copy, since the hello is encoded later
+		CannotSeed: s.shard.CannotSeed(),
+		Losses:     shard.MergeLosses(nil, s.shard.State().Losses), // a copy, since the hello is encoded later
 	}
 }
 

@@ -29,7 +29,7 @@ type marks struct {
 	returning bool
 	// drainBegan is since when lag has been long though the other region answers, or zero.
 	drainBegan machine.Instant
-	// seederHeard is when a twin that could re-seed the shard last looked for its leader here.
+	// seederHeard is when a twin that could re-seed the shard last greeted this node.
 	seederHeard machine.Instant
 }
 

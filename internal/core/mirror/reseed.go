@@ -36,10 +36,11 @@ type seeding struct {
 	asked    machine.Instant
 }
 
-// CanReseed implements replica.Config.CanReseed. A twin that exchanges entries with the shard lacks none that are trimmed.
+// CanReseed implements replica.Config.CanReseed. A twin greets every replica while the shard has no leader, and answers the
+// greetings of a leader that is damaged.
 func (mr *Mirror) CanReseed(id replica.GroupID) bool {
 	k := mr.copies[uint32(id)]
-	return mr.Linked(uint32(id)) || k != nil && k.seederHeard != 0 && mr.m.Now().Sub(k.seederHeard) < lostAfter
+	return k != nil && k.seederHeard != 0 && mr.m.Now().Sub(k.seederHeard) < lostAfter
 }
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.

@@ -126,7 +126,7 @@ func (s *stream) pulse(standing lease.Standing) {
 	if s.ended {
 		return
 	}
-	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || s.shard.CannotSeed()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
 	s.markOutbox()

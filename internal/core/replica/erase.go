@@ -9,7 +9,7 @@ import (
 
 var errAbandoned = errors.New("the group has left its history behind")
 
-// erase gives up a copy that the group has left behind. Damage is never a reason for that (repair.go). If the group is
+// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go. If the group is
 // still placed here, an empty copy follows it. To the other voters that is a wiped disk, and a crash half way leaves an
 // old one; they are ready for both.
 //

@@ -113,30 +113,42 @@ type stretch struct {
 	overrun bool
 }
 
-// allStuck reports whether this replica leads, no member can go on, and the other region can re-seed the group.
+// allStuck reports whether no member can go on, and the other region can re-seed the group.
 func (round *repairRound) allStuck() bool {
 	g, h := round.group, round.group.host
 	mayGoOn := func(node string) bool {
 		r := round.replies[node]
-		return !r.GetStuck() || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
+		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
-	return g.lead != nil && g.reassembly == nil && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
+	return g.reassembly == nil && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
 		!slices.ContainsFunc(g.fellows(), mayGoOn) && h.config.CanReseed != nil && h.config.CanReseed(g.id)
 }
 
 func (round *repairRound) reassemble(left []*engine.Damage) {
 	g := round.group
-	if g.held == nil {
+	switch {
+	case g.id == DirectoryGroup:
+		// It has no writes to hand over. Once all its replicas are erased it forms afresh, as after a loss of disks.
+		if !g.abandoned() {
+			g.erase("no replica of the directory can be repaired, and the other region has one")
+		}
+	case g.lead == nil:
+	case g.held == nil:
 		g.hold(left[0]) // so that it proposes nothing more
-		return
+	default:
+		g.reassembleFrom(round.donors())
 	}
+}
+
+func (round *repairRound) donors() []donor {
+	g := round.group
 	donors := []donor{{g.host.name, &replicapb.RepairReply{Saved: round.saved, IndexDamaged: g.repair.indexDamaged, Abandoned: g.abandoned()}}}
 	for _, node := range g.fellows() {
 		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
 		}
 	}
-	g.reassembleFrom(donors)
+	return donors
 }
 
 func (g *Group) reassembleFrom(donors []donor) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/packing"
@@ -145,6 +146,11 @@ func (s *Shard) WrittenOff() LostValues {
 		}
 	}
 	return lost
+}
+
+// CannotSeed reports whether the replica has lost part of its index, or a value that a snapshot cannot do without.
+func (s *Shard) CannotSeed() bool {
+	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool { return !s.keys.dispensable(d.Key) })
 }
 
 // OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link

@@ -213,8 +213,10 @@ type Hello struct {
 	// The newest mark of the outbox that the receiver was known to have reached.
 	Delivered *Mark `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The newest mark of the receiver's outbox that the sender has reached.
-	Received      *Mark                 `protobuf:"bytes,20,opt,name=received,proto3" json:"received,omitempty"`
-	Losses        []*shardpb.LossRecord `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
+	Received *Mark                 `protobuf:"bytes,20,opt,name=received,proto3" json:"received,omitempty"`
+	Losses   []*shardpb.LossRecord `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The sender has damage that would stop a snapshot.
+	CannotSeed    bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *Hello) GetLosses() []*shardpb.LossRecord {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *Hello) GetCannotSeed() bool {
+	if x != nil {
+		return x.CannotSeed
+	}
+	return false
 }
 
 // Beat is a shard's heartbeat, acknowledgement and data.
@@ -1097,7 +1106,7 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xd8\x02\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xf9\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
@@ -1107,7 +1116,9 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
 	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\x121\n" +
 	"\breceived\x18\x14 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x122\n" +
-	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\"\x9a\x03\n" +
+	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
+	"\vcannot_seed\x18< \x01(\bR\n" +
+	"cannotSeed\"\x9a\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
