@@ -47,7 +47,7 @@ func getRequest(t *tenant, key uint32, after string) *pb.Request {
 		request pb.Request
 		body    pb.Request_Get
 		get     pb.GetRequest
-	}{get: pb.GetRequest{Tenant: t.name, Key: oracle.KeyName(key), After: after}}
+	}{get: pb.GetRequest{Tenant: t.name, Key: t.keyName(key), After: after}}
 	all.request.Body, all.body.Get = &all.body, &all.get
 	return &all.request
 }

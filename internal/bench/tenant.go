@@ -14,6 +14,8 @@ type tenant struct {
 	name string
 	rank int
 	seal uint64
+	// keyBytes is the workload's.
+	keyBytes int
 	// epoch is the highest that any answer has shown.
 	epoch atomic.Uint64
 
@@ -41,6 +43,8 @@ func ownerOf(epoch uint64) pb.Region {
 }
 
 func (t *tenant) owner() pb.Region { return ownerOf(t.epoch.Load()) }
+
+func (t *tenant) keyName(key uint32) string { return oracle.PaddedKeyName(key, t.keyBytes) }
 
 func (t *tenant) learnEpoch(epoch uint64) {
 	for known := t.epoch.Load(); epoch > known && !t.epoch.CompareAndSwap(known, epoch); {

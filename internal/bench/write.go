@@ -92,7 +92,7 @@ func (t *tenant) begin(w *write) {
 func (r *run) compose(t *tenant, w *write, etag string, random *rand.Rand) {
 	commit := &pb.CommitRequest{Tenant: t.name, IdempotencyKey: r.keyPrefix(t) + strconv.FormatUint(uint64(w.Serial), 36)}
 	if w.Deletes {
-		commit.Ops = []*pb.Op{{Key: oracle.KeyName(w.Keys[0])}}
+		commit.Ops = []*pb.Op{{Key: t.keyName(w.Keys[0])}}
 	} else {
 		commit.Ops = puts(t, w.Keys, oracle.Stamp{Run: r.id, Serial: w.Serial}, r.Workload.ValueBytes, random)
 	}
@@ -109,7 +109,7 @@ func puts(t *tenant, keys []uint32, stamp oracle.Stamp, sizes workload.Sizes, ra
 	for i, key := range keys {
 		doc := oracle.Document(random, min(sizes.Draw(random), room), t.seal, key, stamp)
 		room -= len(doc) - oracle.SmallestDocument
-		ops[i] = &pb.Op{Key: oracle.KeyName(key), Value: doc}
+		ops[i] = &pb.Op{Key: t.keyName(key), Value: doc}
 	}
 	return ops
 }

@@ -1,6 +1,9 @@
 package oracle
 
-import "strings"
+import (
+	"math/rand/v2"
+	"strings"
+)
 
 // Keys are numbered as they are created, and their names count down, so that a list shows the newest
 // order first.
@@ -20,10 +23,23 @@ func KeyName(key uint32) string {
 	return string(name[:])
 }
 
-// ParseKey undoes KeyName.
+// PaddedKeyName lengthens a key's name to so many bytes. No two keys share their padding, so an index must store all of it.
+func PaddedKeyName(key uint32, bytes int) string {
+	name := KeyName(key)
+	if len(name) >= bytes {
+		return name
+	}
+	padded, random := append(make([]byte, 0, bytes), name...), rand.NewPCG(uint64(key), 0)
+	for len(padded) < bytes {
+		padded = append(padded, 'a'+byte(random.Uint64()%26))
+	}
+	return string(padded)
+}
+
+// ParseKey undoes KeyName and PaddedKeyName.
 func ParseKey(name string) (key uint32, ok bool) {
 	digits, ok := strings.CutPrefix(name, keyPrefix)
-	if !ok || len(digits) != keyDigits {
+	if !ok || len(digits) < keyDigits {
 		return 0, false
 	}
 	var n uint32
@@ -33,7 +49,7 @@ func ParseKey(name string) (key uint32, ok bool) {
 		}
 		n = n*10 + uint32(digits[i]-'0')
 	}
-	return lastKey - n, true
+	return lastKey - n, len(digits) == keyDigits || name == PaddedKeyName(lastKey-n, len(name))
 }
 
 // Group returns the longest prefix of a key's name that is shared by at least n keys, and the range

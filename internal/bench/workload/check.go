@@ -34,6 +34,7 @@ func (w *Workload) check() error {
 		within("tenants", w.Tenants, 1, mostTenants),
 		within("records_per_tenant", w.RecordsPerTenant, 0, mostRecords),
 		within("east_home_share", w.EastHomeShare, 0, 1),
+		within("key_bytes", w.KeyBytes, 0, limits.NameLength),
 		within("value_bytes.max", w.ValueBytes.Max, 1, limits.RecordBytes),
 		within("value_bytes.median", w.ValueBytes.Median, 1, w.ValueBytes.Max),
 		within("value_bytes.p99", w.ValueBytes.P99, w.ValueBytes.Median, limits.RecordBytes))

@@ -12,8 +12,11 @@ import (
 // TenantName names the tenant of a Zipf rank. The name includes a mark of everything that decides
 // its data, so workloads with the same data set share one load, and others never meet.
 func (w *Workload) TenantName(rank int) string {
-	mark := crc32.ChecksumIEEE(fmt.Append(nil, w.Seed, w.RecordsPerTenant, w.EastHomeShare, w.ValueBytes))
-	return fmt.Sprintf("shop-%06x-%05d", mark>>8, rank)
+	data := fmt.Append(nil, w.Seed, w.RecordsPerTenant, w.EastHomeShare, w.ValueBytes)
+	if w.KeyBytes > 0 {
+		data = fmt.Append(data, w.KeyBytes)
+	}
+	return fmt.Sprintf("shop-%06x-%05d", crc32.ChecksumIEEE(data)>>8, rank)
 }
 
 // Home deals the ranks out to the regions evenly, so that each gets its share of the busy tenants too.

@@ -22,6 +22,7 @@ type Workload struct {
 	Tenants          int     `json:"tenants"`
 	RecordsPerTenant int     `json:"records_per_tenant"`
 	EastHomeShare    float64 `json:"east_home_share"`
+	KeyBytes         int     `json:"key_bytes,omitempty"`
 	ValueBytes       Sizes   `json:"value_bytes"`
 	Phases           []Phase `json:"phases"`
 }
