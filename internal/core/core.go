@@ -38,10 +38,11 @@ type Config struct {
 	Cluster     string
 	MemoryBytes int64
 	PassedBytes int
-	TenantBytes int
 	Shards      int
 	Watermark   []byte
 	VouchAfter  time.Duration
+
+	TenantCacheBytes, HandoverBytes int
 
 	Founders, Far    []string
 	Zone, GRPC, HTTP string
@@ -84,8 +85,8 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes, TenantBytes: c.TenantBytes,
-		DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
+		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes,

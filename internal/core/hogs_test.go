@@ -42,7 +42,7 @@ func TestATenantThatFillsTheLinkFailsNoOthersFarWrite(t *testing.T) {
 
 func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 	const room = 48 // tenants
-	c := newCluster(t, func(config *core.Config) { config.TenantBytes = room * shard.TenantWeight(longName(0)) })
+	c := newCluster(t, func(config *core.Config) { config.HandoverBytes = room / config.Shards * shard.HandoverBytes(longName(0)) })
 	made := 0
 	fill := func(credential string) int {
 		for before := made; ; made++ {
@@ -54,7 +54,13 @@ func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 			}
 		}
 	}
-	if hog, next := fill("hog"), fill("shop"); hog < room/4 || next < room/8 {
+	hog := fill("hog")
+	for _, region := range []pb.Region{east, west} {
+		c.restartInTurn(region)
+		c.converge()
+	}
+	equal(c, "the tenants that new leaders let it add", fill("hog"), 0)
+	if next := fill("shop"); hog < room/4 || next < room/8 {
 		t.Errorf("the first credential made %d tenants, and the next %d", hog, next)
 	}
 	for i := range 20 {

@@ -118,7 +118,8 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	}
 	return core.Start(p, core.Config{
 		FS: direct.New(pagecache.New(osfs.FS{})), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
-		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)), TenantBytes: int(memory.Tenants(c.Memory)),
+		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
+		TenantCacheBytes: int(memory.TenantCache(c.Memory)), HandoverBytes: int(memory.Handovers(c.Memory)),
 		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),

@@ -565,7 +565,7 @@ var mutants = []mutant{
 	},
 	{
 		"judge the owner only before proposing",
-		[]edit{{"shard/commit.go", "if c.tenants.authority(r.Tenant).owner != c.here {", "if false {"}},
+		[]edit{{"shard/commit.go", "if c.authority(r.Tenant).owner != c.here {", "if false {"}},
 		catcher{"internal/core", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
 	},
 

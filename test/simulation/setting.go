@@ -22,6 +22,8 @@ type setting struct {
 	undoStepEntries uint32
 	// pieceBytes is zero for the usual piece of a snapshot, which holds all that a run writes.
 	pieceBytes int
+	// tenantCacheBytes is zero for a cache that holds every tenant.
+	tenantCacheBytes int
 	// leases is the lengths that a node may have. It draws one at every start.
 	leases []lease.Length
 

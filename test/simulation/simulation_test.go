@@ -50,6 +50,21 @@ func TestSeedsWithDamagedDisks(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithOneTenantCached(t *testing.T) {
+	for i := range max(*seeds/5, 1) {
+		for _, seed := range []uint64{*from + i, firstDamagingSeed + *from + i} {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				r := drawRun(seed, slog.DiscardHandler)
+				r.tenantCacheBytes = 400 * r.shards
+				if result := r.through(r.suffer); result.Err != nil {
+					t.Errorf("%s\n%v", result.Setting, result.Err)
+				}
+			})
+		}
+	}
+}
+
 func TestRecoveryUnderLoad(t *testing.T) {
 	first, count, logs := *from, *loaded, slog.DiscardHandler
 	if *replay != 0 {

@@ -53,7 +53,6 @@ func (c *candidate) Admit(pass admission.Pass) {
 	}
 	r.m.Observe(machine.StageAdmission, r.m.Now().Sub(j.began))
 	payer := quota.PayerFor(j.Actor, j.GetRequest()) // A job that is answered meanwhile lets go of its request.
-	r.countNewTenant(j, c.shard)
 	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
 	r.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)

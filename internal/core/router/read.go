@@ -40,7 +40,13 @@ func (r *Router) readHere(j *job, s *shard.Shard) {
 		return
 	}
 	if j.source == farRegion {
-		if refusal := r.refuseRemoteRead(j, s); refusal != nil {
+		tenant := j.GetRequest().Tenant()
+		owner, _, cached := s.Owner(tenant)
+		if !cached && s.Status().Ready {
+			r.fetchTenant(j, s, tenant)
+			return
+		}
+		if refusal := r.refuseRemoteRead(j, s, owner); refusal != nil {
 			r.finish(j, refusal)
 			return
 		}

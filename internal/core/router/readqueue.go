@@ -44,20 +44,39 @@ type reading struct {
 	job      *job
 	payer    quota.Payer
 	shard    *shard.Shard
-	request  *pb.Request
+	request  *pb.Request // or nil, to fetch only the tenant
+	tenant   string
 	response *pb.Response
 	answer   shard.Answer
 	size     int
 	took     time.Duration
 }
 
+func (read *reading) run() {
+	if read.request != nil {
+		read.response, read.answer = read.shard.Read(read.request)
+	} else if !read.shard.FetchTenant(read.tenant) {
+		read.response = read.shard.NotCaughtUp().Response()
+	}
+}
+
 // queueRead reads for a job off the loop, in its payer's turn.
 func (r *Router) queueRead(j *job, s *shard.Shard) {
-	q, read := &r.reads, reading{job: j, payer: quota.PayerFor(j.Actor, j.GetRequest()), shard: s}
+	read := reading{job: j, payer: quota.PayerFor(j.Actor, j.GetRequest()), shard: s}
 	if read.request = j.GetRequest(); read.request.GetDigest() != nil {
 		r.runReads([]reading{read}, func() {}) // Only an admin may ask for it, and it would keep a worker for minutes.
 		return
 	}
+	r.enqueue(read)
+}
+
+// fetchTenant has a worker bring a tenant into its shard's cache, in the payer's turn, and then takes the job's step again.
+func (r *Router) fetchTenant(j *job, s *shard.Shard, tenant string) {
+	r.enqueue(reading{job: j, payer: quota.PayerFor(j.Actor, j.GetRequest()), shard: s, tenant: tenant})
+}
+
+func (r *Router) enqueue(read reading) {
+	q := &r.reads
 	q.waiting.Push(read.payer, read)
 	if !q.due {
 		q.due = true
@@ -127,7 +146,7 @@ func (r *Router) runReads(run []reading, ended func()) {
 		began := r.m.Now()
 		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]
-			read.response, read.answer = read.shard.Read(read.request)
+			read.run()
 			read.size, read.took = read.response.SizeVT(), r.m.Now().Sub(began)
 			began = began.Add(read.took)
 		}
@@ -140,8 +159,14 @@ func (r *Router) runReads(run []reading, ended func()) {
 		for _, read := range run[:made] {
 			r.reads.lastWait -= read.took
 			r.Usage.Charge(read.payer, read.took)
-			if !read.job.answered() {
+			switch {
+			case read.job.answered():
+			case read.request != nil:
 				r.consider(read.job, read.shard, read.response, read.answer)
+			case read.response != nil:
+				r.later(read.job, read.response.GetError())
+			default:
+				r.advance(read.job)
 			}
 		}
 		ended()

@@ -167,9 +167,9 @@ func (r *Router) serveRemoteRead(_ machine.Sender, q *routerpb.Question, answer 
 // East has a lease and owns the tenant in its own history, but it lacks the write, and will lose to West.
 // Nor will a later term here do: until the asker's shard has accepted it and given up its writes past the
 // cut, a word can still make that shard take over with them.
-func (r *Router) refuseRemoteRead(j *job, s *shard.Shard) *routerpb.Answer {
+func (r *Router) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *routerpb.Answer {
 	switch term := s.Account().Term; {
-	case term < j.AskerTerm || !r.speaksFor(j.GetRequest().Tenant(), s):
+	case term < j.AskerTerm || !r.speaksFor(owner, s):
 		// A follower may only be behind, so the asker gives up on the leader's word alone.
 		return &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0}
 	case term > j.AskerTerm:
@@ -184,7 +184,6 @@ func (r *Router) refuseRemoteRead(j *job, s *shard.Shard) *routerpb.Answer {
 //
 // Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
 // replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
-func (r *Router) speaksFor(tenant string, s *shard.Shard) bool {
-	owner, _ := s.Owner(tenant)
+func (r *Router) speaksFor(owner pb.Region, s *shard.Shard) bool {
 	return owner == r.region && s.Account().Writable() && r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region))
 }

@@ -33,8 +33,10 @@ type Parts struct {
 	Mirror    *mirror.Mirror
 	// PassedBytes is the memory for requests that other nodes pass on, and also for the answers that are being read for them.
 	PassedBytes int
-	// TenantBytes, unless zero, is the memory for the tenants of this node's shards.
-	TenantBytes int
+	// TenantCacheBytes, unless zero, is the memory for caching the tenants of this node's shards.
+	TenantCacheBytes int
+	// HandoverBytes, unless zero, is the memory for handing tenants over. It bounds how many one shard may have.
+	HandoverBytes int
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own.
 	DefaultMaxBytes uint64
 	// Usage is charged for the work that is done here for callers, and orders it.
@@ -75,9 +77,9 @@ type Router struct {
 	// These keep one caller from taking the node.
 	intake       intake
 	reads        readQueue
-	passedMemory *quota.Memory  // of the requests that other nodes have passed on
-	crossing     *quota.Memory  // the bytes of the small writes that are on their way to the other region
-	createdBytes map[string]int // by credential (newtenants.go)
+	passedMemory *quota.Memory // of the requests that other nodes have passed on
+	crossing     *quota.Memory // the bytes of the small writes that are on their way to the other region
+	tenantMemory shard.TenantMemory
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -90,7 +92,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
 	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
 	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, paced: map[quota.Payer]*pacing{}}
-	r.crossing, r.createdBytes = quota.NewMemory(crossingBytes), map[string]int{}
+	r.crossing, r.tenantMemory.Bytes = quota.NewMemory(crossingBytes), parts.TenantCacheBytes
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
@@ -106,7 +108,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = h
 
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
-	s := shard.New(r.m, g, r, &r.library)
+	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
 	r.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)

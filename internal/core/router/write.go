@@ -52,7 +52,9 @@ func (r *Router) write(j *job) {
 		return
 	}
 	tenant, _ := tenantOf(request)
-	switch owner, epoch := s.Owner(tenant); {
+	switch owner, epoch, cached := s.Owner(tenant); {
+	case !cached:
+		r.fetchTenant(j, s, tenant)
 	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
 		r.admit(j, s)
 	case j.source != farRegion:
@@ -126,9 +128,9 @@ func (r *Router) cross(j *job, s *shard.Shard, epoch uint64) {
 func (r *Router) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
 	commit, repeat := j.GetRequest().GetCommit(), false
 	r.m.Compute(func() { repeat = s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func() {
-		switch _, now := s.Owner(commit.Tenant); {
+		switch _, now, cached := s.Owner(commit.Tenant); {
 		case j.answered():
-		case now != epoch || !s.Status().Leading:
+		case !cached || now != epoch || !s.Status().Leading:
 			r.advance(j)
 		case repeat:
 			r.admit(j, s)
@@ -184,15 +186,13 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 	request := j.GetRequest()
 	needsLink := request.GetCommit().GetBoth()
 	if create := request.GetCreateTenant(); create != nil && create.Home != r.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
-		_, epoch := s.Owner(create.Tenant)
-		needsLink = epoch == 0
+		_, epoch, _ := s.Owner(create.Tenant)
+		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch {
 	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case !r.hasRoom(j):
-	case !r.hasRoomForTenant(j, s):
-		r.refuse(j, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that node %s has memory for; have an operator add memory or nodes", r.m.Self().Name))
 	case needsLink && !r.Mirror.Linked(s.ID):
 		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
 	case r.m.Now() >= j.deadline:
@@ -223,6 +223,7 @@ func (r *Router) command(j *job) *shardpb.Command {
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
+		create.Actor, create.RoomBytes = j.Actor, uint64(r.HandoverBytes)
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks

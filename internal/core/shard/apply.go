@@ -90,13 +90,17 @@ func (s *Shard) Applied(b keyspace.Batch) {
 		t.ahead.Store(t.draft)
 	}
 	view := s.publishAhead(c.restated, c.interrupted)
-	s.tenants.show(c.tenants)
 	b.Commit()
+	s.showTenants()
 	for _, t := range c.drafts {
 		t.behind.Store(t.draft)
 		t.draft = nil
+		c.tenants.unpin(t)
 	}
 	s.behind.Store(view)
+	if c.tenants.overfull() {
+		s.m.Compute(c.tenants.trim, func() {})
+	}
 	if c.switched {
 		s.rebuildSieves()
 	}
@@ -193,8 +197,8 @@ func (c *change) finish() {
 		} else {
 			c.delete(key)
 		}
-		c.tenants.add(t.name, t.ahead.Load(), c.here, -1)
-		c.tenants.add(t.name, t.draft, c.here, 1)
+		c.census.add(t.name, t.ahead.Load(), c.here, -1)
+		c.census.add(t.name, t.draft, c.here, 1)
 	}
 	if c.restated {
 		c.storeState()
@@ -202,20 +206,6 @@ func (c *change) finish() {
 }
 
 func (c *change) storeState() { c.set(c.stateKey(), codec.Encode(c.state)) }
-
-// edit returns a tenant's row, to be changed.
-func (c *change) edit(name string) *row {
-	t := c.tenants.find(name)
-	if t == nil {
-		t = c.tenants.insert(name, absent)
-	}
-	if t.draft == nil {
-		draft := *t.ahead.Load()
-		t.draft = &draft
-		c.drafts = append(c.drafts, t)
-	}
-	return t.draft
-}
 
 // scratch returns room in which to encode one value for set, which copies it.
 func (c *change) scratch() []byte { return c.room[:0] }

@@ -70,7 +70,11 @@ func (s *Shard) MayRead(request *pb.Request) (bytes int) {
 		return limits.OverwrittenBytes // only the ledger knows its operations
 	}
 	commit := request.GetCommit()
-	return min(len(commit.GetOps())*int(s.tenants.row(commit.GetTenant()).largest), limits.OverwrittenBytes)
+	largest := limits.RecordBytes
+	if _, t := s.tenants.Load().cached(commit.GetTenant()); t != nil {
+		largest = int(t.largest)
+	}
+	return min(len(commit.GetOps())*largest, limits.OverwrittenBytes)
 }
 
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.

@@ -23,10 +23,10 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 		}
 		return c.answer(r.Tenant, first)
 	}
-	if c.tenants.authority(r.Tenant).owner != c.here {
+	if c.authority(r.Tenant).owner != c.here {
 		return Result{Elsewhere: true}
 	}
-	t := c.tenants.current(r.Tenant)
+	t := c.current(r.Tenant)
 	if !t.exists() {
 		return refused(noSuchTenant(r.Tenant))
 	}
@@ -51,7 +51,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 		return refused(e)
 	}
 	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
-	t = c.tenants.current(r.Tenant)
+	t = c.current(r.Tenant)
 	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
 
@@ -75,7 +75,7 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
 func (c *change) write(e *shardpb.Entry, overwritten [][]byte, added size) (offset uint64) {
-	t := c.tenants.current(e.Tenant)
+	t := c.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
 	undo := waitingUndo{floor: max(c.account.UndoFloor, c.account.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}

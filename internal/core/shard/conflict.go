@@ -37,7 +37,7 @@ type present interface {
 }
 
 // storedRow returns a tenant's row as this batch will store it.
-func (c *change) storedRow(tenant string) *row { return c.tenants.current(tenant) }
+func (c *change) storedRow(tenant string) *row { return c.current(tenant) }
 
 // judge decides whether an open item may be replayed without force. Replays and the ledger's listing
 // both ask it, so what an operator is shown is what a replay does.

@@ -71,7 +71,7 @@ func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
 	tenant := item.Write.Tenant
 	done := &shardpb.Resolution{Item: name, State: replayed, Actor: actor}
-	if c.tenants.current(tenant).exists() {
+	if c.current(tenant).exists() {
 		c.close(done) // it was forced, which says that the two tenants are one
 		return
 	}

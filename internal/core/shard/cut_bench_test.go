@@ -97,7 +97,7 @@ func startNode(b *testing.B) *node {
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
-			n.shards = append(n.shards, New(m, g, unobserved{}, &packing.Library{}))
+			n.shards = append(n.shards, New(m, g, unobserved{}, &packing.Library{}, &TenantMemory{}))
 			return n.shards[len(n.shards)-1]
 		},
 	})

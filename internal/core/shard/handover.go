@@ -22,10 +22,13 @@ func (c *change) create(r *shardpb.Create) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
-	created := !c.tenants.current(r.Tenant).exists()
+	created := !c.current(r.Tenant).exists()
 	if created {
-		if c.tenants.current(unborn).owner != c.here {
+		if c.current(unborn).owner != c.here {
 			return Result{Elsewhere: true}
+		}
+		if e := c.takeRoom(r); e != nil {
+			return refused(e)
 		}
 		owner := r.Home
 		if r.OtherDeposed || c.account.CutOpen() {
@@ -35,7 +38,7 @@ func (c *change) create(r *shardpb.Create) Result {
 		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+2*uint64(len(c.state.Takeovers)), owner)
 		c.appendCreation(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
 	}
-	t := c.tenants.current(r.Tenant)
+	t := c.current(r.Tenant)
 	if r.Home != t.home && r.Home != t.firstHome {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
 	}
@@ -104,10 +107,10 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 func (c *change) plan(m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
 	names := slices.Compact(slices.Sorted(slices.Values(m.Tenants)))
 	if m.Failback {
-		names = c.tenants.names()
+		names = c.tenantNames()
 	}
 	for _, name := range names {
-		switch t := c.tenants.current(name); {
+		switch t := c.current(name); {
 		case m.Failback && (t.home != m.To || t.owner != c.here):
 		case !t.exists():
 			return nil, noSuchTenant(name)
@@ -132,6 +135,7 @@ func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
 		t.firstEpoch, t.firstDoubts = h.Epoch, e.Doubts
+		c.handoverBytes += HandoverBytes(h.Tenant)
 		c.watchCreated(h.Tenant, c.account.Position(origin, offset).Term)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
@@ -145,6 +149,7 @@ func (c *change) retractHandover(h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
 	if h.WasEpoch == 0 {
+		c.handoverBytes -= HandoverBytes(h.Tenant)
 		c.unwatchCreated(h.Tenant)
 	}
 	c.setHistory(h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))

@@ -69,12 +69,12 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if b.StrandedBy != 0 {
 		return nil
 	}
-	if t := c.tenants.current(e.Tenant); e.Kind == shardpb.Kind_KIND_WRITE && (t.owner != b.Origin || e.Epoch != t.epoch || e.Seq != t.seq+1) {
+	if t := c.current(e.Tenant); e.Kind == shardpb.Kind_KIND_WRITE && (t.owner != b.Origin || e.Epoch != t.epoch || e.Seq != t.seq+1) {
 		return fmt.Errorf("it writes tenant %q at epoch %d, seq %d, but here %s owns it at epoch %d, seq %d",
 			e.Tenant, e.Epoch, e.Seq, t.owner.Name(), t.epoch, t.seq)
 	}
 	for _, h := range e.Handovers {
-		if t := c.tenants.current(h.Tenant); h.WasEpoch != t.epoch {
+		if t := c.current(h.Tenant); h.WasEpoch != t.epoch {
 			return fmt.Errorf("it hands tenant %q over from epoch %d, but here it is at epoch %d", h.Tenant, h.WasEpoch, t.epoch)
 		}
 	}

@@ -41,7 +41,7 @@ func startLone(t *testing.T, region pb.Region, memoryBytes int64) *lone {
 		FS: l.disk, Rebuild: Rebuild, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			l.Shard = New(m, g, unobserved{}, &packing.Library{})
+			l.Shard = New(m, g, unobserved{}, &packing.Library{}, &TenantMemory{})
 			return l.Shard
 		},
 	})

@@ -30,6 +30,7 @@ type table byte
 const (
 	tableWatches      table = 'a' // tenant: Watch
 	tableWatched      table = 'b' // tenant, 0, and a tombstone: nothing; or a remake: the item's branch
+	tableCreators     table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
 	tableDictionaries table = 'd' // ID: dictionary
 	tableUndoneEpochs table = 'e' // tenant: the highest of its epochs that was undone here
 	tableHistory      table = 'h' // tenant: its latest epochs

@@ -146,7 +146,7 @@ func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
 func (c *change) noteIfDecided(f *filing, item *shardpb.Item) {
-	if c.tenants.authority(item.Write.Tenant).owner != c.here {
+	if c.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
 	if v := judgeRetry(item, c); v.made {
@@ -202,7 +202,7 @@ func (c *change) actOn(f *filing) {
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}
 	for _, rival := range slices.Backward(f.rivals) { // the highest epoch first
-		if t := c.tenants.current(rival.Tenant); t.owner == c.here && t.exists() && t.epoch < rival.Epoch && !raised[rival.Tenant] {
+		if t := c.current(rival.Tenant); t.owner == c.here && t.exists() && t.epoch < rival.Epoch && !raised[rival.Tenant] {
 			raises = append(raises, t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(rival.Epoch, c.here)))
 			raised[rival.Tenant] = true
 		}

@@ -63,8 +63,8 @@ func (s *Shard) Takes(tenant string) bool {
 	if !s.behind.Load().leading {
 		return false
 	}
-	t := s.tenants.find(tenant)
-	return t != nil && t.behind.Load().owner == s.region
+	owner, epoch, _ := s.Owner(tenant)
+	return epoch != 0 && owner == s.region
 }
 
 // ProposeCommit is Propose for a client's commit.

@@ -66,7 +66,7 @@ func (q quota) orDefault(maxBytes uint64) quota {
 // withinQuota returns what a write adds to its tenant, or refuses it. It never refuses one that adds no bytes,
 // so a tenant whose quota was lowered can always get back under it.
 func (c *change) withinQuota(tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
-	t, added := c.tenants.current(tenant), growth(ops, before)
+	t, added := c.current(tenant), growth(ops, before)
 	q := t.quota.orDefault(c.defaultMaxBytes)
 	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
 		return added, nil
@@ -86,15 +86,15 @@ func (c *change) setQuota(command *shardpb.SetQuota) Result {
 		return refused(e)
 	}
 	name := command.Request.GetTenant()
-	if c.tenants.authority(name).owner != c.here {
+	if c.authority(name).owner != c.here {
 		return Result{Elsewhere: true}
 	}
-	t := c.tenants.current(name)
+	t := c.current(name)
 	if !t.exists() {
 		return refused(noSuchTenant(name))
 	}
 	offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()})
-	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.tenants.current(name))}}}
+	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.current(name))}}}
 	if command.AwaitDelivery {
 		answer.Offset = offset
 	}

@@ -23,7 +23,7 @@ func (r *row) raisedEpoch(doubts uint64) uint64 {
 // raiseForDoubts raises every tenant that this region owns.
 func (c *change) raiseForDoubts(doubts uint64) {
 	if doubts > c.account.Outbox.Doubts && c.account.Writable() {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: c.raises(c.tenants.names(), doubts), Doubts: doubts})
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: c.raises(c.tenantNames(), doubts), Doubts: doubts})
 	}
 }
 
@@ -41,7 +41,7 @@ func (c *change) raiseArrivals(e *shardpb.Entry) {
 
 func (c *change) raises(names []string, doubts uint64) (raises []*shardpb.Handover) {
 	for _, name := range names {
-		if t := c.tenants.current(name); t.owner == c.here && name != unborn && t.raisedEpoch(doubts) > t.epoch {
+		if t := c.current(name); t.owner == c.here && name != unborn && t.raisedEpoch(doubts) > t.epoch {
 			raises = append(raises, t.handOver(name, t.home, c.here, t.raisedEpoch(doubts)))
 		}
 	}

@@ -54,10 +54,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	if token != "" {
 		refusal = r.await(name, token)
 	}
-	t, reached := r.shard.tenants.find(name), absent
-	if t != nil {
-		reached = t.behind.Load()
-	}
+	t, reached := r.shard.tenants.Load().fetch(&r.source, name)
 	if refusal != nil {
 		// The caller's token also stood for its earlier writes. Without another, its next read could miss those that survived.
 		if cutOff := refusal.Code == pb.Code_CODE_STRANDED || refusal.Code == pb.Code_CODE_LOST; cutOff && reached.exists() {

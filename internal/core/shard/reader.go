@@ -56,13 +56,13 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 
 // Refusal returns why a read would be Unfit, if that is plain without a look at the store. It runs on the loop.
 func (s *Shard) Refusal(request *pb.Request) *pb.Error {
-	owner, _ := s.Owner(request.Tenant())
+	owner, _, cached := s.Owner(request.Tenant())
 	switch v := s.behind.Load(); {
 	case !v.ready:
 		return s.NotCaughtUp()
 	case !v.Readable():
 		return unreadable(v.Account)
-	case request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
+	case cached && request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
 		return v.withheld(v.trueOwner(owner))
 	default:
 		return nil

@@ -225,7 +225,7 @@ func (c *change) rescue(r *shardpb.Rescue) Result {
 		return Result{}
 	}
 	for _, item := range e.Rescued {
-		item.Write.Epoch, item.Write.Term = c.tenants.current(item.Write.Tenant).epoch, c.account.Term
+		item.Write.Epoch, item.Write.Term = c.current(item.Write.Tenant).epoch, c.account.Term
 		if item.Origin != c.here {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
@@ -240,7 +240,7 @@ func (c *change) rescue(r *shardpb.Rescue) Result {
 // wasRescued also skips the creation of a tenant that exists.
 func (c *change) wasRescued(item *shardpb.Item) bool {
 	tenant := item.Write.Tenant
-	if isCreation(item) && judgeCreation(item, c.tenants.current(tenant)).made {
+	if isCreation(item) && judgeCreation(item, c.current(tenant)).made {
 		return true
 	}
 	names := slices.Concat(c.findNamesakes(hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)

@@ -11,7 +11,7 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 		return refused(e)
 	}
 	name, tenant, _ := parseItemID(r.Request.Id)
-	if c.tenants.authority(tenant).owner != c.here {
+	if c.authority(tenant).owner != c.here {
 		return Result{Elsewhere: true}
 	}
 	item := &shardpb.Item{}
@@ -67,7 +67,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 		return nil
 	case c.discardedOriginal(item) != nil:
 		return errAlready(discarded)
-	case !isCreation(item) && !c.tenants.current(w.Tenant).exists():
+	case !isCreation(item) && !c.current(w.Tenant).exists():
 		return c.errTenantUndone(item)
 	case v.conflict != noConflict && !r.Request.Force:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
@@ -89,7 +89,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	}
 	c.write(&shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint,
-		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.tenants.current(w.Tenant).seq + 1}},
+		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1}},
 	}, before, added)
 	return nil
 }

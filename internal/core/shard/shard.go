@@ -33,10 +33,13 @@ type Shard struct {
 	prefix   []byte
 	keys     keys // of the bank in use
 
+	tenantMemory *TenantMemory
+
 	// The state, the tenants and the Bloom filter are the workspace's, as of the last batch that was committed.
 	status   replica.Status
 	state    *shardpb.State
-	tenants  shownTenants
+	tenants  atomic.Pointer[tenantCache]
+	census   census
 	receipts *sieve
 	work     workspace
 
@@ -86,16 +89,17 @@ type Result struct {
 }
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library, memory *TenantMemory) *Shard {
 	s := &Shard{
 		ID: uint32(group.ID()), m: m, group: group, observer: observer,
-		region: m.Self().Site.Region(), prefix: group.ID().Prefix(),
+		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
 	s.dictionaries.library, s.receipts = library, &sieve{partial: true}
 	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
 	s.keys = s.bank(s.state)
-	s.tenants.show(newTenants(m.Self().Life))
+	s.tenants.Store(newTenantCache(s.keys, memory, 0))
+	memory.shards.Add(1)
 	s.ahead.Store(&view{})
 	s.publish()
 	return s
@@ -133,16 +137,6 @@ func (s *Shard) Account() *ownership.Account { return s.state.Account }
 
 // Requests counts the reads and proposals that the copy has served. Safe from any goroutine.
 func (s *Shard) Requests() uint64 { return s.requests.Load() }
-
-// Owner returns the region that may write a tenant, or create it, and the tenant's epoch, which is
-// zero if it does not exist.
-func (s *Shard) Owner(tenant string) (pb.Region, uint64) {
-	t := s.tenants.row(tenant)
-	if !t.exists() {
-		return s.tenants.row(unborn).owner, 0
-	}
-	return t.owner, t.epoch
-}
 
 // Propose replicates a command and calls done once with what came of it.
 func (s *Shard) Propose(c *shardpb.Command, done func(Result)) { s.propose(c, nil, done) }
@@ -186,7 +180,9 @@ func (s *Shard) Changed(status replica.Status) {
 func (s *Shard) Close() {
 	s.Changed(replica.Status{})
 	s.observer.Closed(s)
-	s.tenants.show(newTenants(0))
+	s.tenants.Store(newTenantCache(s.keys, s.tenantMemory, 0))
+	s.census = census{}
+	s.tenantMemory.shards.Add(-1)
 }
 
 func (s *Shard) abandonProposals() {
@@ -203,7 +199,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 	a := s.Account()
 	report := &pb.ShardStatus{
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
-		Tenants: uint64(s.tenants.all), TenantsOwned: uint64(s.tenants.owned), TenantsAway: uint64(s.tenants.away),
+		Tenants: uint64(s.census.all), TenantsOwned: uint64(s.census.owned), TenantsAway: uint64(s.census.away),
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
 		StrandedComplete: a.LedgerComplete(), LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), BacklogEvents: a.Outbox.End - a.UndoFloor,

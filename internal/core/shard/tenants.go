@@ -3,8 +3,6 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
-	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -59,67 +57,16 @@ func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
 	}
 }
 
-// tenant brackets what the store holds between two rows, so that readers need no lock: ahead is
-// published before a batch becomes visible, and behind after.
-type tenant struct {
-	name          string
-	behind, ahead atomic.Pointer[row]
-	// draft is the row as the batch being applied has changed it.
-	draft *row
-}
-
 var absent = &row{}
 
-// tenants has every tenant of a shard in memory.
-type tenants struct {
-	nameIndex
-	census
-}
-
-func newTenants(seed uint64) *tenants {
-	ts := &tenants{nameIndex: nameIndex{seed: seed}}
-	ts.slots.Store(new(make(slots, 8)))
-	return ts
-}
-
-// shownTenants is the tenants as the loop and the readers see them. A tenant that the batch under way
-// has added is in the index already, with a row that says that it does not exist.
-type shownTenants struct {
-	index atomic.Pointer[tenants]
-	census
-}
-
-func (s *shownTenants) show(ts *tenants) {
-	if s.census = ts.census; s.index.Load() != ts {
-		s.index.Store(ts)
-	}
-}
-
-// find returns nil if there is no such tenant. Safe from any goroutine, as is row.
-func (s *shownTenants) find(name string) *tenant { return s.index.Load().find(name) }
-
-func (s *shownTenants) row(name string) *row {
-	if t := s.find(name); t != nil {
-		return t.behind.Load()
-	}
-	return absent
-}
-
 // census counts a shard's tenants.
-type census struct{ all, owned, away, bytes int }
-
-// TenantWeight returns the memory that a tenant takes: its name, its row, and its places in the two indexes.
-func TenantWeight(name string) int { return len(name) + 224 }
-
-// TenantBytes returns the memory that the shard's tenants take.
-func (s *Shard) TenantBytes() int { return s.tenants.bytes }
+type census struct{ all, owned, away int }
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
 	if name == unborn || !r.exists() {
 		return
 	}
-	c.all, c.bytes = c.all+n, c.bytes+n*TenantWeight(name)
-	if r.owner == here {
+	if c.all += n; r.owner == here {
 		c.owned += n
 		if r.home != here {
 			c.away += n
@@ -127,55 +74,87 @@ func (c *census) add(name string, r *row, here pb.Region, n int) {
 	}
 }
 
-func (ts *tenants) insert(name string, r *row) *tenant {
-	t := &tenant{name: strings.Clone(name)}
-	t.behind.Store(r)
-	t.ahead.Store(r)
-	ts.put(t)
-	return t
+// Owner returns the region that may write a tenant, or create it, and the tenant's epoch, which is zero if
+// it does not exist. It never reads the store, so if the tenant is not cached it says only that.
+func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool) {
+	cache := s.tenants.Load()
+	switch _, t := cache.cached(tenant); {
+	case t == nil:
+		return 0, 0, false
+	case t.exists():
+		return t.owner, t.epoch, true
+	}
+	if _, t := cache.cached(unborn); t != nil {
+		owner = t.owner
+	}
+	return owner, 0, true
+}
+
+// FetchTenant brings a tenant into the cache, and reports whether the store could be read. It blocks, and is safe from any goroutine.
+func (s *Shard) FetchTenant(name string) bool {
+	return s.look(func(r *reading) { s.tenants.Load().fetch(&r.source, name) })
 }
 
 // current returns a tenant's row as the batch under way sees it, which must not be changed.
-func (ts *tenants) current(name string) *row {
-	switch t := ts.find(name); {
-	case t == nil:
-		return absent
-	case t.draft != nil:
+func (c *change) current(name string) *row {
+	t, r := c.tenants.fetch(&c.source, name)
+	if t != nil && t.draft != nil {
 		return t.draft
-	default:
-		return t.ahead.Load()
 	}
+	return r
+}
+
+// edit returns a tenant's row, to be changed.
+func (c *change) edit(name string) *row {
+	t := c.tenants.find(name)
+	if t == nil || t.draft == nil {
+		var stored *row
+		t, stored = c.tenants.pin(&c.source, name)
+		t.draft, c.drafts = new(*stored), append(c.drafts, t)
+	}
+	return t.draft
 }
 
 // authority returns the row that says who may write a name: the tenant's, or that of the unborn.
-func (ts *tenants) authority(name string) *row {
-	if r := ts.current(name); r.exists() {
+func (c *change) authority(name string) *row {
+	if r := c.current(name); r.exists() {
 		return r
 	}
-	return ts.current(unborn)
+	return c.current(unborn)
 }
 
-// names returns the tenants that exist, the unborn included, in order.
-func (ts *tenants) names() (names []string) {
-	for t := range ts.each() {
-		if ts.current(t.name).exists() {
-			names = append(names, t.name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-// load reads the tenants that are stored.
-func (ts *tenants) load(src *source, shard uint32, here pb.Region) {
-	start, end := src.table(tableTenants)
-	src.scan(start, end, func(key, value []byte) bool {
-		t := ts.insert(string(src.rest(key)), parseRow(value))
-		ts.add(t.name, t.ahead.Load(), here, 1)
+// tenantNames returns the tenants that exist, the unborn included, in order.
+func (c *change) tenantNames() []string {
+	names := []string{unborn}
+	start, end := c.table(tableTenants)
+	c.scan(start, end, func(key, _ []byte) bool {
+		names = append(names, string(c.rest(key)))
 		return true
 	})
-	if ts.find(unborn) == nil {
-		ts.insert(unborn, firstUnborn(shard))
+	for _, t := range c.drafts { // The store has their rows only once the batch is finished.
+		names = append(names, t.name)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		t := c.tenants.find(name)
+		return t != nil && t.draft != nil && !t.draft.exists()
+	})
+}
+
+// loadTenants counts the tenants that are stored, and caches as many as fit.
+func (c *change) loadTenants() {
+	c.tenants, c.census, c.handoverBytes = newTenantCache(c.keys, c.shard.tenantMemory, c.shard.m.Self().Life), census{}, 0
+	start, end := c.table(tableTenants)
+	c.scan(start, end, func(key, value []byte) bool {
+		name, r := string(c.rest(key)), parseRow(value)
+		c.tenants.offer(name, r)
+		if c.census.add(name, r, c.here, 1); name != unborn {
+			c.handoverBytes += HandoverBytes(name)
+		}
+		return true
+	})
+	if c.tenants.find(unborn) == nil {
+		c.tenants.offer(unborn, firstUnborn(c.shard.ID))
 	}
 }
 

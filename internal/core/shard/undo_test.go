@@ -206,10 +206,10 @@ func TestATakeoverPassesTheEpochsThatItsRegionUndid(t *testing.T) {
 	east, west := twins(t)
 	west.takeOverIn(9)
 	east.takeOverIn(9)
-	_, undone := west.Owner("acme")
+	_, undone, _ := west.Owner("acme")
 	west.rejoin(east)
 	west.takeOverIn(10)
-	if _, epoch := west.Owner("acme"); epoch <= undone {
+	if _, epoch, _ := west.Owner("acme"); epoch <= undone {
 		t.Fatalf("West had epoch %d before, and now has %d", undone, epoch)
 	}
 }

@@ -17,9 +17,13 @@ import (
 // may touch it only in Loaded and Applied. At other times the loop has a copy of the state, which matches the store.
 type workspace struct {
 	state   *shardpb.State
-	tenants *tenants
-	tails   tails
-	room    [2 << 10]byte // see scratch
+	tenants *tenantCache
+	census  census // as of the last batch
+	// handoverBytes is the sum over the tenants. Creations are judged by it, so it follows each command, wherever a batch ends.
+	handoverBytes int
+
+	tails tails
+	room  [2 << 10]byte // see scratch
 
 	waiting   waiting
 	unsettled bool // the store lacks some undo, or the floor
@@ -60,7 +64,7 @@ func (s *Shard) Load() error {
 
 func (s *Shard) Loaded() {
 	s.adoptState(true)
-	s.tenants.show(s.work.tenants)
+	s.showTenants()
 	s.rebuildSieves()
 	s.publish()
 }
@@ -96,6 +100,13 @@ func (c *change) openBank() {
 	c.keys = c.shard.bank(c.state)
 	c.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
 	c.sieve, c.filed = &sieve{partial: true}, &sieve{partial: true}
-	c.tenants = newTenants(c.shard.m.Self().Life)
-	c.tenants.load(&c.source, c.shard.ID, c.here)
+	c.loadTenants()
+}
+
+// showTenants gives the workspace's cache to the loop and the readers. The store must already show the cache's bank.
+// Otherwise a reader could fetch a row that a re-seed is about to add, and cache that the tenant does not exist.
+func (s *Shard) showTenants() {
+	if s.census = s.work.census; s.tenants.Load() != s.work.tenants {
+		s.tenants.Store(s.work.tenants)
+	}
 }

@@ -13,7 +13,7 @@ import (
 func TestNothingOfABatchShowsUntilTheLoopCommitsIt(t *testing.T) {
 	east, _ := twins(t)
 	shown := func() string {
-		_, epoch := east.Owner("new")
+		_, epoch, _ := east.Owner("new")
 		return fmt.Sprint(east.Account().Outbox.End, east.Report().Tenants, epoch, east.get("a"))
 	}
 	before, pending := shown(), 2
@@ -27,7 +27,7 @@ func TestNothingOfABatchShowsUntilTheLoopCommitsIt(t *testing.T) {
 		t.Errorf("a worker has applied the batch, and the shard shows %q instead of %q", now, before)
 	}
 	east.world.RunUntil(time.Second, func() bool { return pending == 0 })
-	if _, epoch := east.Owner("new"); epoch == 0 || east.get("a") != "2" {
+	if _, epoch, _ := east.Owner("new"); epoch == 0 || east.get("a") != "2" {
 		t.Errorf("once it is committed, the shard shows %q", shown())
 	}
 }

@@ -61,8 +61,11 @@ func Store(budget Bytes) Bytes {
 // the requests that other nodes pass on. These are ceilings and not shares, since a healthy node holds next to none.
 func Callers(budget Bytes) Bytes { return budget / 8 }
 
-// Tenants is the most that the tenants of a node's shards may take. Every one of them is kept in memory.
-func Tenants(budget Bytes) Bytes { return budget / 6 }
+// TenantCache is the most that a node's cache of tenants may hold. The others are read from the store.
+func TenantCache(budget Bytes) Bytes { return budget / 16 }
+
+// Handovers is the most that takeovers and failbacks may hold while they are applied. Like Callers it is a ceiling.
+func Handovers(budget Bytes) Bytes { return budget / 6 }
 
 // Govern keeps Go's heap within the rest of the budget until ctx ends. GOMEMLIMIT and GOGC, if set, prevail.
 //

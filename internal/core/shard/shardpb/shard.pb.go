@@ -662,11 +662,15 @@ func (x *Delivery) GetOffset() uint64 {
 }
 
 type Create struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Home          homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
-	OtherDeposed  bool                   `protobuf:"varint,3,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
-	AfterEpoch    uint32                 `protobuf:"varint,4,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Tenant       string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Home         homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	OtherDeposed bool                   `protobuf:"varint,3,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
+	AfterEpoch   uint32                 `protobuf:"varint,4,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// The credential that asked.
+	Actor string `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
+	// Unless zero, the memory that the leader has for handing over a shard's tenants. Replicas must agree on it, even while their budgets differ.
+	RoomBytes     uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +729,20 @@ func (x *Create) GetOtherDeposed() bool {
 func (x *Create) GetAfterEpoch() uint32 {
 	if x != nil {
 		return x.AfterEpoch
+	}
+	return 0
+}
+
+func (x *Create) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Create) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
 	}
 	return 0
 }
@@ -3180,13 +3198,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8f\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xc4\x01\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
 	"\rother_deposed\x18\x03 \x01(\bR\fotherDeposed\x12\x1f\n" +
 	"\vafter_epoch\x18\x04 \x01(\rR\n" +
-	"afterEpoch\"i\n" +
+	"afterEpoch\x12\x14\n" +
+	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x06 \x01(\x04R\troomBytes\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
 	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x90\x01\n" +

@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func memoryFor(tenants int) *TenantMemory {
+	memory := &TenantMemory{Bytes: tenants * int(cachedBytes("1234"))}
+	memory.shards.Store(1)
+	return memory
+}
+
+// rows is a store of rows, which calls afterGet between reading one and returning it.
+type rows struct {
+	keyspace.Reader
+	stored   sync.Map
+	afterGet func()
+}
+
+func (r *rows) Get(key []byte) ([]byte, error) {
+	value, _ := r.stored.Load(string(keys{}.rest(key)))
+	if f := r.afterGet; f != nil {
+		r.afterGet = nil
+		f()
+	}
+	stored, _ := value.([]byte)
+	return stored, nil
+}
+
+// write raises a tenant's seq, in the steps that a batch takes.
+func (r *rows) write(x *tenantCache, name string) {
+	t, was := x.pin(&source{from: r}, name)
+	now := &row{epoch: 1, seq: was.seq + 1}
+	t.ahead.Store(now)
+	r.stored.Store(name, now.appendTo(nil))
+	t.behind.Store(now)
+	x.unpin(t)
+}
+
+func TestASlowFetchDoesNotCacheAnOldRow(t *testing.T) {
+	for _, evictAgain := range []bool{false, true} {
+		store, x := &rows{}, newTenantCache(keys{}, memoryFor(2), 0)
+		crowdOut := func() {
+			for i := range 20 {
+				store.write(x, strconv.Itoa(i))
+			}
+		}
+		store.write(x, "acme")
+		crowdOut()
+		store.afterGet = func() {
+			if store.write(x, "acme"); evictAgain {
+				crowdOut()
+			}
+		}
+		slow, shown := x.fetch(&source{from: store}, "acme")
+		if _, r := x.fetch(&source{from: store}, "acme"); r.seq != 2 {
+			t.Errorf("after two writes, the cache has seq %d", r.seq)
+		}
+		if shown.seq != 2 && slow.ahead.Load() == shown {
+			t.Error("the slow reader cannot tell that its row is old")
+		}
+	}
+}
+
+func TestReadersSeeEveryWriteWhileTheCacheGrowsAndEvicts(t *testing.T) {
+	const tenants, writes = 500, 20_000
+	store, x := &rows{}, newTenantCache(keys{}, memoryFor(tenants/5), 0)
+	var written atomic.Int64
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for n := 0; n < writes && !t.Failed(); {
+				n = int(written.Load())
+				for _, i := range []int{n, n - 1, n / 2} { // the first may be half written
+					if _, r := x.fetch(&source{from: store}, strconv.Itoa(i%tenants)); i >= 0 && i < n && int(r.seq) <= i/tenants {
+						t.Errorf("after write %d, its tenant is at seq %d", i, r.seq)
+					}
+				}
+			}
+		})
+	}
+	for i := range writes {
+		store.write(x, strconv.Itoa(i%tenants))
+		written.Add(1)
+	}
+	readers.Wait()
+	for i := range tenants {
+		if _, r := x.fetch(&source{from: store}, strconv.Itoa(i)); r.seq != writes/tenants {
+			t.Fatalf("tenant %d ends at seq %d", i, r.seq)
+		}
+	}
+}
+
+func TestAShardCachesOnlyItsShareOfItsTenants(t *testing.T) {
+	const tenants, share = 200, 10
+	east := startLone(t, pb.East, loneMemoryBytes)
+	east.tenantMemory.Bytes = memoryFor(share).Bytes
+	check := func(when string) {
+		t.Helper()
+		east.world.Run(0)
+		if cached := east.tenants.Load().count; cached > share+2 || east.Report().Tenants != tenants {
+			t.Errorf("%s, it counts %d tenants and caches %d", when, east.Report().Tenants, cached)
+		}
+	}
+	for i := range tenants {
+		east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: fmt.Sprint(i), Home: pb.West}}})
+	}
+	check("after the creations")
+	east.takeOver()
+	check("after a takeover")
+	for i := range 2 * tenants {
+		response, _ := east.Read(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: fmt.Sprint(i)}}})
+		if owned := response.GetTenant().GetOwner() == pb.East; owned != (i < tenants) {
+			t.Fatalf("tenant %d is shown as %v", i, response)
+		}
+	}
+	check("after reads")
+	if err := east.Load(); err != nil {
+		t.Fatal(err)
+	}
+	east.Loaded()
+	check("after loading")
+}
