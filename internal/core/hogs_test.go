@@ -42,7 +42,9 @@ func TestATenantThatFillsTheLinkFailsNoOthersFarWrite(t *testing.T) {
 
 func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 	const room = 48 // tenants
-	c := newCluster(t, func(config *core.Config) { config.HandoverBytes = room / config.Shards * shard.HandoverBytes(longName(0)) })
+	c := newCluster(t, func(config *core.Config) {
+		config.HandoverBytes = room / config.Shards * shard.HandoverBytes(longName(0))
+	})
 	made := 0
 	fill := func(credential string) int {
 		for before := made; ; made++ {

@@ -32,6 +32,8 @@ type applyJob struct {
 	batch   keyspace.Batch
 	offered []*raftpb.Entry
 	voids   []void
+	// reservedBytes is its part of the memory for large jobs.
+	reservedBytes int
 
 	// How far it got.
 	applied  *replicapb.Applied
@@ -80,11 +82,12 @@ func (g *Group) nextJob() *applyJob {
 	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled {
 		return nil
 	}
-	if g.awaitsCheckpoints() {
+	if g.awaitsMemory() {
 		g.applySoon()
 		return nil
 	}
-	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied, voids: g.log.committedVoids()}
+	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied, voids: g.log.committedVoids(), reservedBytes: g.reservation()}
+	g.host.reservedBytes += job.reservedBytes
 	for _, request := range g.committed {
 		// If Raft was restarted during the last job, it offers that job's entries again.
 		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
@@ -161,6 +164,9 @@ func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
 	g.lastJobTook = j.took
+	if g.host.reservedBytes -= j.reservedBytes; j.reservedBytes > 0 {
+		g.host.turnSoon()
+	}
 	if g.noteFailure(j); g.erasing || !g.survives(j.err, "applying") {
 		return
 	}

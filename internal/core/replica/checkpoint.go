@@ -102,7 +102,7 @@ func (h *Host) saveLargest() {
 			h.save(g)
 		}
 	}
-	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.awaitsCheckpoints() }) {
+	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.awaitsMemory() }) {
 		h.turnSoon()
 	}
 }

@@ -32,6 +32,7 @@ type cluster struct {
 	withheld   bool       // from nodes that start
 	blocked    map[[2]string]bool
 	memory     int64 // of each node, in bytes
+	jobBytes   int
 
 	history      [][]string // by group: what any copy has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
@@ -108,7 +109,7 @@ func (c *cluster) node(name string) *node { return c.nodes[name[0]-'a'] }
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
+		FS: n.mount(), Dir: "/data", Cluster: "test", MemoryBytes: c.memory, JobBytes: c.jobBytes, Watermark: n.watermark[:], VouchAfter: c.vouchAfter,
 		Resolve: func(name string) (machine.Peer, bool) { return machine.Peer{Site: machine.East, Address: name}, true },
 		Rebuild: valuesAmong, Handicap: func(GroupID) uint32 { return n.linkFaults },
 		NewStateMachine: func(g *Group) StateMachine {

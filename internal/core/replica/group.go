@@ -38,6 +38,7 @@ type Group struct {
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
 	lastJobTook time.Duration
+	jobBytes    int      // see SetJobBytes
 	busySince   ticks    // zero unless a worker has the state machine. See busy.go.
 	queued      []func() // for when none has
 

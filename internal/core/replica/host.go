@@ -27,7 +27,9 @@ type Config struct {
 	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
-	MemoryBytes     int64
+	MemoryBytes int64
+	// JobBytes, unless zero, is the memory for applying entries that need much of it (largejobs.go).
+	JobBytes        int
 	Resolve         func(node string) (machine.Peer, bool)
 	NewStateMachine func(*Group) StateMachine
 	// Handicap, if set, counts this node's troubles in reaching the other region for a group. See succession.go.
@@ -70,13 +72,14 @@ type Host struct {
 	compacting bool
 	retiring   bool
 
-	groups    map[GroupID]*Group
-	sorted    []*Group // replaced, never changed, so that it can be ranged over while groups come and go
-	touched   []*Group // for the next turn
-	awake     []*Group // for the next tick
-	unapplied []*Group // that may have committed entries, and no job
-	turnDue   bool
-	applying  time.Duration
+	groups        map[GroupID]*Group
+	sorted        []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	touched       []*Group // for the next turn
+	awake         []*Group // for the next tick
+	unapplied     []*Group // that may have committed entries, and no job
+	reservedBytes int      // by the large jobs under way
+	turnDue       bool
+	applying      time.Duration
 
 	peers     map[uint64]*peer // by Raft ID
 	peerList  []*peer

@@ -106,6 +106,7 @@ func (c *change) openBank() {
 // showTenants gives the workspace's cache to the loop and the readers. The store must already show the cache's bank.
 // Otherwise a reader could fetch a row that a re-seed is about to add, and cache that the tenant does not exist.
 func (s *Shard) showTenants() {
+	s.group.SetJobBytes(s.work.handoverBytes)
 	if s.census = s.work.census; s.tenants.Load() != s.work.tenants {
 		s.tenants.Store(s.work.tenants)
 	}
