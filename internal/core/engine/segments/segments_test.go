@@ -432,3 +432,19 @@ func TestPagesWhoseKeysAreAllDeletedLeaveTheIndex(t *testing.T) {
 		}
 	}
 }
+
+// A queue loses its keys a few at a time, and no checkpoint deletes much of any page.
+func TestAListOpensNoPagesThatWereEmptiedLittleByLittle(t *testing.T) {
+	const keys, checkpoints = 5000, 50
+	s := newSubject(t, 1, memfs.New())
+	s.must(s.space.Save(everyNth(0, keys+1, 1, make([]byte, 200))))
+	for first := range checkpoints {
+		s.must(s.space.Save(everyNth(first, keys, checkpoints, nil)))
+	}
+	list, err := s.space.Iterate(engine.Range{Start: []byte("kesr"), End: []byte("kess")})
+	s.must(err)
+	defer list.Close()
+	if found := list.First(); !found || list.opened > 1 {
+		t.Errorf("it opened %d pages, and found the last key: %v", list.opened, found)
+	}
+}

@@ -1,0 +1,37 @@
+package mutants
+
+// memoryMutants are in what keeps a node's tenants and index within its memory.
+var memoryMutants = []mutant{
+	{
+		"tenants: take a tenant that was evicted for one that does not exist",
+		[]edit{{"shard/tenantcache.go", "case x.partial.Load():", "case false:"}},
+		catcher{"internal/core", "TestTenantsThatAreNotCachedAreWrittenTakenOverAndReseeded"},
+	},
+	{
+		"tenants: let a slow fetch overwrite a newer row",
+		[]edit{{"shard/tenantcache.go", "defer x.mu.Unlock()\n\tif r := t.behind.Load(); r != nil {", "defer x.mu.Unlock()\n\tif r := t.behind.Load(); false {"}},
+		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
+	},
+	{
+		"tenants: fill an entry that was evicted",
+		[]edit{{"shard/tenantcache.go", "if !t.evicted {\n\t\tt.setRow(r)", "if true {\n\t\tt.setRow(r)"}},
+		catcher{"internal/core/shard", "TestASlowFetchDoesNotCacheAnOldRow"},
+	},
+	{
+		"tenants: evict a row that a batch has changed",
+		[]edit{{"shard/tenantcache.go", " && !t.pinned.Load()", ""}},
+		catcher{"internal/core/shard", "TestAShardCachesOnlyItsShareOfItsTenants"},
+	},
+	{
+		"tenants: apply every shard's takeover at once",
+		[]edit{{"replica/largejobs.go", " || g.awaitsLargeJobs()", ""}},
+		catcher{"internal/core/replica", "TestLargeJobsTakeTurnsAndSmallOnesNeverWait"},
+	},
+	{
+		"store: keep a page whose keys are all deleted",
+		[]edit{{"engine/segments/save.go", "rewrites || deletes && 2*", "rewrites || false && 2*"}},
+		catcher{"internal/core/engine/segments", "TestAListOpensNoPagesThatWereEmptiedLittleByLittle"},
+	},
+}
+
+func init() { mutants = append(mutants, memoryMutants...) }
