@@ -20,7 +20,7 @@ var memoryMutants = []mutant{
 	{
 		"tenants: evict a row that a batch has changed",
 		[]edit{{"shard/tenantcache.go", " && !t.pinned.Load()", ""}},
-		catcher{"internal/core/shard", "TestAShardCachesOnlyItsShareOfItsTenants"},
+		catcher{"internal/core/shard", "TestARowThatABatchIsChangingStaysCached"},
 	},
 	{
 		"tenants: apply every shard's takeover at once",

@@ -70,6 +70,18 @@ func TestASlowFetchDoesNotCacheAnOldRow(t *testing.T) {
 	}
 }
 
+func TestARowThatABatchIsChangingStaysCached(t *testing.T) {
+	src, x := &source{from: &rows{}}, newTenantCache(keys{}, memoryFor(2), 0)
+	x.partial.Store(true)
+	pinned, _ := x.pin(src, "acme")
+	for i := range 20 {
+		x.fetch(src, strconv.Itoa(i))
+	}
+	if found, r := x.cached("acme"); found != pinned || r == nil {
+		t.Error("readers have evicted it, and would cache the row from before the batch")
+	}
+}
+
 func TestReadersSeeEveryWriteWhileTheCacheGrowsAndEvicts(t *testing.T) {
 	const tenants, writes = 500, 20_000
 	store, x := &rows{}, newTenantCache(keys{}, memoryFor(tenants/5), 0)
