@@ -106,7 +106,7 @@ var mutants = []mutant{
 	},
 	{
 		"apply on, however far checkpoints are behind",
-		[]edit{{"replica/apply.go", "if g.awaitsCheckpoints() {", "if false {"}},
+		[]edit{{"replica/apply.go", "if g.awaitsMemory() {", "if false {"}},
 		catcher{"internal/core/replica", "TestAGroupIsHeldWhileCheckpointsAreBehind"},
 	},
 	{
