@@ -40,17 +40,18 @@ type tenantDigest struct {
 	records, ledger sum
 }
 
+// digestPageTenants is how many tenants a digest has in memory at a time. A region makes those of all its shards at once.
+const digestPageTenants = 1000
+
 // digest scans what is stored, and trusts nothing that is kept in memory.
 func (r *reading) digest(byTenant bool) *pb.Response {
 	r.doubt()
-	tenants := r.scanTenants()
 	var all sum
 	digest := &pb.DigestResponse{}
-	for _, name := range slices.Sorted(maps.Keys(tenants)) {
-		t := tenants[name]
+	r.eachTenantDigest(func(name string, t *tenantDigest) {
 		all.add([]byte(name), fmt.Append(t.row.appendTo(nil), t.records, t.ledger))
 		if name == unborn {
-			continue
+			return
 		}
 		if digest.Records += t.count; t.row.exists() {
 			digest.Tenants++
@@ -60,40 +61,58 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 				Tenant: r.shard.describeTenant(name, t.row), Records: t.count, RecordsDigest: t.records.String(), LedgerDigest: t.ledger.String(),
 			})
 		}
-	}
+	})
 	digest.Digest = all.String()
 	return &pb.Response{Body: &pb.Response_Digest{Digest: digest}}
 }
 
-func (r *reading) scanTenants() map[string]*tenantDigest {
-	tenants := map[string]*tenantDigest{}
+// eachTenantDigest visits the tenants in order, as they are at one moment.
+func (r *reading) eachTenantDigest(visit func(name string, t *tenantDigest)) {
 	r.atOneMoment(func() {
-		visit := func(in table, add func(t *tenantDigest, key, value []byte)) {
-			start, end := r.table(in)
-			r.scan(start, end, func(key, value []byte) bool {
-				name, _, _ := bytes.Cut(r.rest(key), []byte{0})
-				if tenants[string(name)] == nil {
-					tenants[string(name)] = &tenantDigest{row: absent}
-				}
-				add(tenants[string(name)], r.rest(key), value)
-				return r.shard.ahead.Load().interruptions == r.view.interruptions
-			})
-		}
-		visit(tableTenants, func(t *tenantDigest, _, value []byte) {
-			t.row = parseRow(value)
-			t.row.largest = 0 // regions with the same records may differ in it
-		})
-		visit(tableRecords, func(t *tenantDigest, key, value []byte) {
-			t.count++
-			t.records.add(key, value)
-		})
-		for _, in := range []table{tableLedger, tableItemParts} {
-			visit(in, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+		// The unborn's row is stored only once it has been handed over.
+		tenants := map[string]*tenantDigest{unborn: {row: firstUnborn(r.shard.ID)}}
+		for from := ""; ; clear(tenants) {
+			from = r.digestPage(tenants, from)
+			for _, name := range slices.Sorted(maps.Keys(tenants)) {
+				visit(name, tenants[name])
+			}
+			if from == "" {
+				return
+			}
 		}
 	})
-	// The unborn's row is stored only once it has been handed over.
-	if tenants[unborn] == nil {
-		tenants[unborn] = &tenantDigest{row: firstUnborn(r.shard.ID)}
+}
+
+// digestPage adds up the next tenants from a name on. It returns the name that follows them, if there is one.
+func (r *reading) digestPage(tenants map[string]*tenantDigest, from string) (next string) {
+	scan := func(in table, add func(t *tenantDigest, key, value []byte)) {
+		_, end := r.table(in)
+		if next != "" {
+			end = r.named(in, next)
+		}
+		r.scan(r.named(in, from), end, func(key, value []byte) bool {
+			name, _, _ := bytes.Cut(r.rest(key), []byte{0})
+			if in == tableTenants && len(tenants) == digestPageTenants {
+				next = string(name)
+				return false
+			}
+			if tenants[string(name)] == nil {
+				tenants[string(name)] = &tenantDigest{row: absent}
+			}
+			add(tenants[string(name)], r.rest(key), value)
+			return r.shard.ahead.Load().interruptions == r.view.interruptions
+		})
 	}
-	return tenants
+	scan(tableTenants, func(t *tenantDigest, _, value []byte) {
+		t.row = parseRow(value)
+		t.row.largest = 0 // regions with the same records may differ in it
+	})
+	scan(tableRecords, func(t *tenantDigest, key, value []byte) {
+		t.count++
+		t.records.add(key, value)
+	})
+	for _, in := range []table{tableLedger, tableItemParts} {
+		scan(in, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+	}
+	return next
 }

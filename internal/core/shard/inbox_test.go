@@ -20,7 +20,7 @@ import (
 type lone struct {
 	disk *memfs.FS
 	*Shard
-	t     *testing.T
+	t     testing.TB
 	world *sim.World
 }
 
@@ -33,7 +33,7 @@ func (unobserved) Closed(*Shard)            {}
 // loneMemoryBytes is so little that a shard makes a checkpoint after every 64 KiB.
 const loneMemoryBytes = 1 << 20
 
-func startLone(t *testing.T, region pb.Region, memoryBytes int64) *lone {
+func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 	l := &lone{t: t, world: sim.NewWorld(uint64(region)), disk: memfs.New()}
 	at := machine.Peer{Site: machine.Site(region), Address: "a"}
 	m := l.world.Start("a", at, 0)
