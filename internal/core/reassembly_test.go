@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -166,8 +167,12 @@ func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
 func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 	for name, prefix := range map[string]string{"both manifests": "MANIFEST", "every file": ""} {
 		t.Run(name, func(t *testing.T) {
-			c := stocked(t)
+			c := newCluster(t, func(c *core.Config) { c.Shards = 1 })
+			c.create("acme", east)
+			c.must(east, put("acme", "e", scrambled("e"), ""))
 			c.pushOutOfTheRaftLog()
+			c.cut()
+			c.putEach("x", "y")
 			c.kill(east)
 			for _, n := range c.nodes[east] {
 				c.spoilShardZero(n, func(name string, data []byte) {
@@ -178,6 +183,7 @@ func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 			}
 			c.start(east)
 			c.healsItself()
+			equal(c, "the number of writes that the Raft logs have given the ledger", len(c.filed()), 2)
 		})
 	}
 }

@@ -55,6 +55,7 @@ type Group struct {
 
 	troubledSince ticks
 	reassembly    *reassembly
+	holes         *Holes // as of the last Load
 
 	currency
 	comparison

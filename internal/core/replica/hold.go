@@ -140,6 +140,7 @@ func (g *Group) loadLog(older *fragment) {
 func (g *Group) loaded(err error) {
 	if g.survives(err, "loading") {
 		g.state.Loaded()
+		g.keepSkipped()
 	} else if g.node != nil {
 		g.stopRaft()
 		g.startRaft() // as one that is held

@@ -46,12 +46,14 @@ type Holes struct {
 	Ranges []engine.Range
 	// Everywhere says that the log may not be the one that follows this state.
 	Everywhere bool
+	// TooMany is for the state machine to set, if it will skip the proposals. They then go to its ledger (rescue.go).
+	TooMany bool
 }
 
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
 func (g *Group) Holes() (*Holes, error) {
 	value, err := g.keys.Get(g.id.holesKey())
-	if value == nil || err != nil {
+	if g.holes = nil; value == nil || err != nil {
 		return nil, err
 	}
 	d := decoder{rest: value[1:]}
@@ -59,7 +61,21 @@ func (g *Group) Holes() (*Holes, error) {
 	for len(d.rest) > 0 {
 		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
 	}
+	g.holes = holes
 	return holes, nil
+}
+
+// keepSkipped follows Load, and keeps the entries that the state machine will skip.
+func (g *Group) keepSkipped() {
+	l, marker := g.log, g.applied.Marker
+	if marker == nil || g.holes == nil || !g.holes.TooMany || !l.holds(position{g.applied.Term, g.applied.Index}) {
+		return
+	}
+	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[g.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
+	for _, k := range skipped {
+		k.Lineage = []uint32{2} // No Restart has an even mark, so the entries count as being from before a loss.
+	}
+	l.setKept(slices.Concat(l.head.Kept, skipped))
 }
 
 func (h *Holes) encode() []byte {
@@ -332,7 +348,7 @@ func (j *applyJob) meetsMarker(at position, isMarker bool) bool {
 	case m == nil:
 		j.diverged = isMarker
 	case at == position{m.Term, m.Index} && isMarker:
-		j.applied.Marker = nil
+		j.applied.Marker, j.applied.TermEnds = nil, nil // the state may lack entries of any earlier term
 		j.batch.Delete(j.group.id.holesKey())
 		return true
 	default:

@@ -342,7 +342,10 @@ func (round *repairRound) finish(left []*engine.Damage) {
 			lost[string(d.Key)] = was
 		}
 	}
-	r.lost, r.damaged, r.pause = lost, len(left), min(2*r.pause+1, longestRepairPause)
+	if r.pause = min(2*r.pause+1, longestRepairPause); len(r.lost) < len(lost) && len(lost) < len(left) {
+		r.pause = 0 // some values have yet to be asked for
+	}
+	r.lost, r.damaged = lost, len(left)
 	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)

@@ -59,6 +59,7 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 		switch {
 		case e.Reassembled != 0:
 			c.endReplay(e.Reassembled)
+		case c.holes != nil && c.holes.TooMany:
 		case e.Restart != nil:
 			c.restart(*e.Restart)
 		case e.Branch != 0:

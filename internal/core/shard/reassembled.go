@@ -19,9 +19,13 @@ import (
 // it replaces. Such writes get the offsets that they had, so their tokens find them in the ledger. Otherwise the shard guesses
 // that the write was accepted, since an operator can discard an item and cannot bring back a write. From the first guess on,
 // an offset may have been another write's. Those entries are filed under a new incarnation, and their old tokens say `lost`.
+//
+// Without its state or its tenants the shard cannot even guess. It skips the commands, and files them once it is re-seeded (rescue.go).
 
 // beginReplay runs as reassembled keys are loaded, before the ends of the logs are looked up.
 func (c *change) beginReplay(stateLost bool) {
+	start, end := c.table(tableTenants)
+	c.holes.TooMany = stateLost || c.state.Replay.GetStateLost() || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, engine.Range{Start: start, End: end}.Overlaps)
 	if c.state.Replay != nil {
 		return // the keys are from a checkpoint or a snapshot of a replay that is under way
 	}
@@ -29,14 +33,13 @@ func (c *change) beginReplay(stateLost bool) {
 	if stateLost {
 		c.state.SecondBank = c.hasTenants(keys{prefix: c.prefix, bank: secondBank}) && !c.hasTenants(keys{prefix: c.prefix})
 		c.openBank()
-		a.Waiting, a.Hollow = false, false
 		c.runs(c.log(c.here), 0, func(first run) bool {
 			a.Outbox.Trimmed, a.Outbox.End = first.first-1, first.first-1
 			return false
 		})
 	}
 	c.state.Replay = &shardpb.Replay{After: a.Outbox.End, StateLost: stateLost}
-	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, c.swaysOutcomes) {
+	if c.holes.TooMany || slices.ContainsFunc(c.holes.Ranges, c.swaysOutcomes) {
 		c.guess()
 	}
 }
@@ -83,8 +86,7 @@ func (c *change) inHole(key, stored []byte) bool {
 	}
 	r := parseRecord(stored)
 	rewritten := r.origin == c.here && c.state.Replay.After < r.offset && r.offset <= c.account.Outbox.End
-	return c.state.Replay.StateLost && stored != nil ||
-		!rewritten && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
+	return !rewritten && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
 }
 
 // endReplay takes the marker. The shard gives way, and is unfit for anything but a re-seed.
