@@ -422,3 +422,26 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c.settle()
 	c.wantLossy(2)
 }
+
+// The watermark is the only evidence that the disk is old, so it must not be cleared before the log says so too.
+func TestAnOldDiskIsRememberedThoughItsProcessDiesAtOnce(t *testing.T) {
+	for name, kill := range map[string]func(*cluster, ...*node){"a crash": (*cluster).killProcess, "a power loss": (*cluster).kill} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b, third := armed(t, 2*time.Second)
+			old := b.copyOfDisk()
+			c.isolate(third)
+			c.write(3)
+			c.kill(a)
+			c.killProcess(b)
+			c.heal()
+			b.disk = old
+			c.start(b)
+			kill(c, b)
+			c.start(b)
+			c.wantWaiting(b)
+			c.start(a)
+			c.write(1)
+			c.settle()
+		})
+	}
+}

@@ -48,8 +48,13 @@ func (h *Host) openWatermark(copies []storedCopy) (current bool) {
 		for _, c := range copies {
 			c.log.noteForgotten()
 		}
-		h.syncer.request()
-		h.turnSoon()
+		// The watermark is the only evidence of that until the notes are durable, so it is cleared only afterwards.
+		sync, synced := h.logs.seal()
+		if err := sync(); err != nil {
+			h.m.Soon(func() { h.must(err, "syncing the log") })
+			return false
+		}
+		synced()
 	}
 	w.disarm()
 	w.name = binary.LittleEndian.AppendUint64(nil, h.m.Random()|1)
