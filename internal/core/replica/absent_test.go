@@ -445,3 +445,23 @@ func TestAnOldDiskIsRememberedThoughItsProcessDiesAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// Every disk is current. However long the third has been away, a must see that its own history continues the third's.
+func TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot(t *testing.T) {
+	for restarts := 8; restarts < 24; restarts++ {
+		c, a, b, third := armed(t, time.Second)
+		for range restarts {
+			c.kill(c.nodes...)
+			c.start(a, b)
+			c.write(1)
+		}
+		c.Run(time.Second)
+		c.kill(a, b)
+		c.start(a, third)
+		c.Run(10 * time.Second)
+		c.wipe(b)
+		c.start(b)
+		c.write(1)
+		c.settle()
+	}
+}

@@ -11,12 +11,13 @@ import (
 // Once a group has forgotten entries, a disk from before may come back with them: a rival history,
 // under terms and indexes that have been used again. Raft cannot tell the two apart, but we can,
 // because the group went on with a Restart that the rival lacks. So a copy's lineage is the marks of
-// its last few Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
+// its Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
 // costs a snapshot and loses nothing: all that it had acknowledged came before that Restart.
 //
 // Only a Lossy Restart leaves a mark. After any other there can be no rival, so a voter that missed it keeps its replica.
-
-const lineageLength = 8
+//
+// No mark is ever dropped. A voter that had been away for longer than the lineage reached would look like a rival of
+// those that continue its own history, and they might be the ones to give way. A mark costs four bytes for each power loss.
 
 // restartMark is a Restart in the log.
 type restartMark struct {
@@ -30,7 +31,7 @@ func extendLineage(lineage []uint32, r *Restart) []uint32 {
 	if !r.Lossy {
 		return lineage
 	}
-	return append(slices.Clone(lineage[max(0, len(lineage)+1-lineageLength):]), r.mark())
+	return append(slices.Clip(lineage), r.mark())
 }
 
 // lineage returns the marks that the copy knows to be committed, and those after them in its log.

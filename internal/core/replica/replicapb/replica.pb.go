@@ -203,7 +203,7 @@ type Applied struct {
 	Roster *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The term of the last Restart entry.
 	RestartTerm uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
-	// Marks of the last few lossy Restart entries, oldest first.
+	// Marks of all lossy Restart entries, oldest first.
 	Lineage []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
 	Heeded []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
