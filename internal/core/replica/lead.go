@@ -15,6 +15,7 @@ const heartbeatEvery = 2 // ticks, while some follower lacks something
 
 // leadership is what a copy keeps for one term as leader.
 type leadership struct {
+	began     machine.Instant
 	followers map[string]*follower
 	// reached is, by node, the entry after which the log is kept for it. It outlasts the node's restart. See retain.go.
 	reached   map[string]uint64
@@ -52,14 +53,14 @@ type follower struct {
 	wantsSnapshot bool
 	// sentWhole says that the last chunk of a snapshot has gone, and no word has come that it was installed.
 	sentWhole bool
-	// followedAt is when the latest roll call that it answered was made.
-	followedAt machine.Instant
+	// askedAt is when the latest roll call that it answered was made, and followedAt the latest that it answered as a follower.
+	askedAt, followedAt machine.Instant
 }
 
 func (g *Group) beginLeadership() {
 	g.logger().Debug("leading", "term", g.term())
 	last := g.log.last().index
-	g.lead = &leadership{followers: map[string]*follower{}, mark: last, nextMark: last, reached: map[string]uint64{}}
+	g.lead = &leadership{began: g.host.m.Now(), followers: map[string]*follower{}, mark: last, nextMark: last, reached: map[string]uint64{}}
 	for _, node := range g.others() {
 		g.lead.reached[node] = g.log.head.Commit // a guess, which is right for a leader that has just stopped
 	}
@@ -195,6 +196,9 @@ func (g *Group) tendLeadership() bool {
 	switch {
 	case !g.quorumUp():
 		g.stepDown("the other voters are out of reach")
+		return true
+	case g.deserted():
+		g.stepDown("the other voters do not follow it")
 		return true
 	case g.relic():
 		g.stepDown("the group has moved away from all these voters")

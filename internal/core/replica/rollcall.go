@@ -21,6 +21,9 @@ import (
 // while pulses still arrive by theirs. Such a peer counts as down, and is told so. Otherwise a leader
 // that can commit nothing would keep its followers for ever, and what it had proposed would take
 // effect whenever the connection recovered, long after the client had given up.
+//
+// Lastly it tells a leader that it has been replaced, when nobody else will. The others may have removed it from the group
+// while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow another.
 
 // cloggedAfter is how long a peer may leave roll calls unanswered. It is long, since they queue behind entries.
 const cloggedAfter = 3 * second
@@ -73,6 +76,31 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 			f.followedAt = max(f.followedAt, asked)
 		}
 	}
+	for _, g := range p.host.sorted {
+		if g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) {
+			f := g.follower(p.name)
+			if f.askedAt = max(f.askedAt, asked); g.strays(f) {
+				g.wake()
+			}
+		}
+	}
+}
+
+// strays reports whether a voter has long answered roll calls without following this leader. One that is
+// being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
+func (g *Group) strays(f *follower) bool {
+	return f.askedAt.Sub(max(f.followedAt, g.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil && !f.sentWhole
+}
+
+// deserted reports whether so many voters stray that the rest are no majority.
+func (g *Group) deserted() bool {
+	voters, straying := g.roster().GetVoters(), 0
+	for _, node := range voters {
+		if f := g.lead.followers[node]; f != nil && g.strays(f) {
+			straying++
+		}
+	}
+	return 2*straying >= len(voters)
 }
 
 // LedAt returns the latest instant at which this replica is known to have had no successor. It returns
