@@ -222,3 +222,24 @@ func (s *storm) swapAll(*node) {
 		s.swapDisk(n)
 	}
 }
+
+// TestRandomPowerLossesOnTrueWords has groups go on without voters again and again, on the standing word and on vouches.
+// No disk is ever lost or replaced, so the words are true, and no write may be lost, with or without a report.
+func TestRandomPowerLossesOnTrueWords(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.vouchAfter = time.Duration(seed%2) * 200 * time.Millisecond
+			s.rage(s.crash, s.crashAll, s.crashAll, s.crashAllProcesses, s.pause, s.partition, s.slowDown, s.vouchForAll, s.move)
+		})
+	}
+}
+
+func (s *storm) vouchForAll(*node) {
+	for _, n := range s.nodes {
+		if n.host != nil {
+			s.vouch(n)
+		}
+	}
+}

@@ -67,3 +67,43 @@ func TestRandomLossesInAMove(t *testing.T) {
 		})
 	}
 }
+
+// TestRandomLossesWithTwoReplicasLeft moves a group from c to d and then on to e. Neither c nor d hears that it may
+// erase its replica, and then every voter loses its disk. Each of the two finds that it may revive the group.
+func TestRandomLossesWithTwoReplicasLeft(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 5, 1)
+			c.start(c.nodes...)
+			c.write(5)
+			c.settle()
+			for _, move := range [][2]string{{"c", "d"}, {"d", "e"}} {
+				c.leaveBehind(c.node(move[0]), "a", "b", move[1])
+			}
+			c.wipe(c.node("a"), c.node("b"), c.node("e"))
+			c.mayForget = true
+			for _, i := range c.Rand.Perm(len(c.nodes)) {
+				c.start(c.nodes[i])
+				c.Run(c.Between(0, time.Second) >> c.Rand.IntN(12))
+			}
+			c.settle()
+			c.write(1)
+			c.settle()
+			c.wantNoSilentLoss()
+		})
+	}
+}
+
+// leaveBehind moves the group off a node, which loses power once its disk says that it no longer votes.
+func (c *cluster) leaveBehind(n *node, placement ...string) {
+	c.t.Helper()
+	c.place(0, placement...)
+	c.RunUntil(10*time.Second, func() bool { return !slices.Contains(n.lists[0].group.roster().GetVoters(), n.name) })
+	c.isolate(n)
+	c.Run(time.Second)
+	c.kill(n)
+	c.heal()
+	c.write(3)
+	c.settle()
+}
