@@ -32,7 +32,6 @@ type agent struct {
 	confirmed uint64 // the revision of holdings that the steward has
 
 	obeyed    uint64 // the edition last placed
-	placed    map[uint32][]string
 	reminding cooldown
 }
 
@@ -127,7 +126,7 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	}
 }
 
-// place tells the host of every placement that has changed.
+// place tells the host of every placement that is sure. The host alone knows which of them are news to it.
 func (a *agent) place() {
 	a.obeyed = a.near.edition
 	unsure := false
@@ -138,8 +137,7 @@ func (a *agent) place() {
 			// A change of steward costs every node a new session, so whoever leads may stay.
 			nodes = withFirst(nodes, holders(g)[0])
 		}
-		if !g.Unsure && !slices.Equal(nodes, a.placed[g.Id]) {
-			a.placed[g.Id] = nodes
+		if !g.Unsure {
 			a.host.Place(replica.GroupID(g.Id), nodes)
 		}
 	}

@@ -42,8 +42,9 @@ func (c *convener) ownCopy() (_ replica.CopyReport, exists bool) {
 	return replica.CopyReport{}, false
 }
 
+// place holds only until a steward next speaks, when the agent puts the chart's placement in its stead.
 func (c *convener) place(nodes []string) {
-	c.placed = true
+	c.placed, c.agent.obeyed = true, 0
 	c.host.Place(replica.DirectoryGroup, nodes)
 }
 

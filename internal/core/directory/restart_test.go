@@ -363,3 +363,12 @@ func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
 	r.world.Blocked = nil
 	r.settle()
 }
+
+// A node that finds no steward creates a replica of the directory if its chart names it for one. The directory may
+// then take that move back, and so come to the very placement that the node was told before.
+func TestANodeGivesUpAReplicaOfTheDirectoryThatItCreatedInVain(t *testing.T) {
+	r := settledRegion(t, "....", 2)
+	seats, outsider := r.leader().seats(), r.nodes[3]
+	outsider.convener.place([]string{seats[0], seats[1], outsider.name})
+	r.settle()
+}

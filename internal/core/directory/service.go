@@ -88,7 +88,7 @@ func New(m machine.Machine, c Config) *Service {
 	slices.SortFunc(s.firstSeats, placement.Compare)
 	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
 	s.saved = chartFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, chartsFile)}
-	s.agent = agent{Service: s, ticket: s.random(), placed: map[uint32][]string{}}
+	s.agent = agent{Service: s, ticket: s.random()}
 	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() bool { return true }
 	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
