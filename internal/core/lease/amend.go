@@ -231,7 +231,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
 // amended runs once an amendment proposed at that time is applied.
 func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
-		k.vouch, k.vouched = false, now
+		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
 	}
 	if a.proposes {
 		k.proposedDoubts = a.charter.GetReservation().GetProposed()

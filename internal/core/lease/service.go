@@ -93,13 +93,13 @@ func (s *Service) Standing() Standing {
 	}
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
-		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
+		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
 		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(),
 		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 	}
 }
 
-// Lapses counts the times that this node's lease ran out and was then renewed. Call it on the loop.
+// Lapses implements Holder.
 func (s *Service) Lapses() uint64 { return s.lapses }
 
 func (s *Service) publish() {

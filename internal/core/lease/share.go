@@ -21,6 +21,8 @@ type share struct {
 	shardsTerm uint64
 	// presence is until when the region is known not to have been down. See presence.go.
 	presence machine.Instant
+	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
+	vouchedAt machine.Instant
 
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin
@@ -58,10 +60,14 @@ func (s *share) extend(asked machine.Instant, lasts time.Duration) {
 // offer passes on what is left. Any node may, however stale: the other region waits out the whole
 // lease, wherever in this one it has got to.
 func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
-	return &leasepb.Share{
+	offer := &leasepb.Share{
 		Asked: ask.GetStamp(), Reign: s.reign,
 		Remaining: int64(max(s.expires.Sub(now), 0)), Presence: int64(max(s.presence.Sub(now), 0)),
 	}
+	if s.vouchedAt != 0 {
+		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
+	}
+	return offer
 }
 
 // accept takes another node's offer, which answers an ask of this life.
@@ -73,6 +79,9 @@ func (s *share) accept(offer *leasepb.Share) {
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
 	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), presenceLasts)))
+	if offer.VouchAge != nil {
+		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
+	}
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
 	}

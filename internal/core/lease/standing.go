@@ -1,6 +1,9 @@
 package lease
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // Standing is what a node knows of its region's right to write. It may be out of date; only
 // Holder.Holds may decide that a write is acknowledged.
@@ -26,6 +29,8 @@ type Standing struct {
 	// Vouched says that an operator has told this region to go on without the other's
 	// confirmation. It lasts until the other region is heard again or the directory has to wait again.
 	Vouched bool
+	// VouchedAt is no later than the operator last did so, or zero. The word covers only the replicas that were open by then.
+	VouchedAt machine.Instant
 	// Absent says that the region was down for some seconds, and has not since learned whether it was taken over meanwhile.
 	Absent bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
@@ -44,4 +49,6 @@ type Holder interface {
 	// Holds reports whether, at this instant, the region has a lease and has not been deposed
 	// since term. A write committed under that term may then be acknowledged.
 	Holds(term uint64) bool
+	// Lapses counts the times that this node's lease ran out and was then renewed. It alone must be called on the loop.
+	Lapses() uint64
 }

@@ -46,7 +46,10 @@ func (l Length) lasts() time.Duration { return time.Duration(l) }
 
 // WaitOut is how long a grantor waits to be sure that a lease is over. Its clock may be 1% fast
 // and the holder's 1% slow, which takes a little over 2%. Safety rests on it.
-func (l Length) WaitOut() time.Duration { return l.lasts() + l.lasts()/20 }
+func (l Length) WaitOut() time.Duration { return stretch(l.lasts()) }
+
+// stretch lengthens what one clock has measured, so that it is no shorter on any other.
+func stretch(d time.Duration) time.Duration { return d + d/20 }
 
 // discount shortens what is left of a lease as it passes from a clock that may be 1% fast to one
 // that may be 1% slow. Safety rests on it too. All that follows decides only how soon things happen.

@@ -22,7 +22,8 @@ const (
 // marks is what one copy of a shard knows of lag, in both directions. Marks are made by leaders, and
 // kept by every copy of both regions, so that they outlive a leader and even a region.
 type marks struct {
-	shard *shard.Shard
+	shard  *shard.Shard
+	opened machine.Instant
 	// received is of the twin's log. delivered is of the outbox, for a twin that comes back knowing nothing.
 	received, delivered trail
 	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).

@@ -113,7 +113,7 @@ func (mr *Mirror) stream(id uint32) *stream {
 }
 
 // Opened tells of a new copy of a shard on this node.
-func (mr *Mirror) Opened(sh *shard.Shard) { mr.copies[sh.ID] = &marks{shard: sh} }
+func (mr *Mirror) Opened(sh *shard.Shard) { mr.copies[sh.ID] = &marks{shard: sh, opened: mr.m.Now()} }
 
 // Closed implements shard.Observer, as do Changed and Applied.
 func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.copies, sh.ID) }

@@ -60,8 +60,12 @@ func (s *stream) tend(standing lease.Standing) {
 	//
 	// A vouch holds even if the link is up, since the twin's replicas may be waiting for a machine that will never return.
 	// What they hold cannot confirm this shard in its place: see model/blackout.pml.
+	//
+	// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
+	// was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
+	vouched := standing.Vouched && standing.VouchedAt > s.marks.opened
 	compared := due && a.CatchingUp() && !standing.Elected
-	alone := twinSilent && standing.Vouched || twinGone && ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
+	alone := twinSilent && vouched || twinGone && ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
 	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
 	// serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
 	notDeposed := s.mirror.lease.Holds(standing.Term) || standing.Witness == "none" && standing.Deposed != a.Region

@@ -1010,7 +1010,9 @@ type Share struct {
 	// Only the directory's leader sets it.
 	Bulletin *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// Nanoseconds for which the region still counts as present.
-	Presence      int64 `protobuf:"varint,5,opt,name=presence,proto3" json:"presence,omitempty"`
+	Presence int64 `protobuf:"varint,5,opt,name=presence,proto3" json:"presence,omitempty"`
+	// Nanoseconds since an operator last vouched for the region, or more. Unset if the sender knows of no vouch.
+	VouchAge      *int64 `protobuf:"varint,6,opt,name=vouch_age,json=vouchAge,proto3,oneof" json:"vouch_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Share) GetBulletin() *Bulletin {
 func (x *Share) GetPresence() int64 {
 	if x != nil {
 		return x.Presence
+	}
+	return 0
+}
+
+func (x *Share) GetVouchAge() int64 {
+	if x != nil && x.VouchAge != nil {
+		return *x.VouchAge
 	}
 	return 0
 }
@@ -1261,13 +1270,16 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
-	"shardsTerm\"\xd1\x01\n" +
+	"shardsTerm\"\x81\x02\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
 	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
 	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12\x1a\n" +
-	"\bpresence\x18\x05 \x01(\x03R\bpresence\"\xbb\x01\n" +
+	"\bpresence\x18\x05 \x01(\x03R\bpresence\x12 \n" +
+	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
+	"\n" +
+	"_vouch_age\"\xbb\x01\n" +
 	"\bBulletin\x12\x12\n" +
 	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1364,6 +1376,7 @@ func file_internal_core_lease_leasepb_lease_proto_init() {
 	}
 	file_internal_core_lease_leasepb_lease_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_core_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_core_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -310,6 +310,10 @@ func (m *Share) CloneVT() *Share {
 	r.Remaining = m.Remaining
 	r.Bulletin = m.Bulletin.CloneVT()
 	r.Presence = m.Presence
+	if rhs := m.VouchAge; rhs != nil {
+		tmpVal := *rhs
+		r.VouchAge = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1270,6 +1274,11 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VouchAge != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VouchAge))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Presence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Presence))
 		i--
@@ -1814,6 +1823,9 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.Presence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Presence))
+	}
+	if m.VouchAge != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.VouchAge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4052,6 +4064,26 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchAge", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VouchAge = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
