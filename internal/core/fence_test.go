@@ -91,3 +91,27 @@ func TestAGrantThatArrivesLateDoesNotLastLonger(t *testing.T) {
 	c.Run(5 * time.Second)
 	equal(c, "that it outlasts the last ask by a lease", slices.ContainsFunc(c.nodes[east], holds), false)
 }
+
+// While the lease was out the region may have been taken over, and both directories may have forgotten that since.
+// So the next lease says nothing of a write that was proposed under the last. This one waits for West meanwhile.
+func TestAWriteIsNotAcknowledgedUnderALaterLease(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	leader, _ := c.leaderOf(east, "acme")
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+	c.Run(2500 * time.Millisecond)
+	c.isolate(east)
+	write := put("acme", "a", "1", "")
+	write.GetCommit().Both = true
+	var answer *pb.Response
+	leader.core.Submit("test", []*pb.Request{write}, func(r *pb.Response) { answer = r.CloneVT() })
+	c.RunUntil(time.Second, func() bool { return !leader.core.Vitals().HoldsLease })
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.RunUntil(time.Second, func() bool { return leader.core.Vitals().HoldsLease })
+	equal(c, "the lapses", leader.core.Vitals().LeaseLapses, 1)
+	equal(c, "the answer so far", answer, nil)
+	c.heal()
+	c.Run(3 * time.Second)
+	equal(c, "the answer", answer.GetError().GetCode(), pb.Code_CODE_FENCED)
+	equal(c, "outcome unknown", answer.GetError().GetOutcomeUnknown(), true)
+}

@@ -365,7 +365,7 @@ var mutants = []mutant{
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"router/write.go", "if result.Term != 0 && !r.Lease.Holds(result.Term.Tolerates(r.region)) {", "if false {"}},
+		[]edit{{"router/write.go", "(!r.Lease.Holds(result.Term.Tolerates(r.region)) || ", "("}},
 		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
@@ -375,7 +375,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no margin for drift",
-		[]edit{{"lease/timing.go", "l.lasts() + l.lasts()/20", "l.lasts()"}},
+		[]edit{{"lease/timing.go", "d + d/20", "d"}},
 		catcher{"internal/core/lease", "TestTheMarginsCoverOnePercentOfDriftEachWay"},
 	},
 	{
@@ -705,6 +705,26 @@ var mutants = []mutant{
 		catcher{"internal/core/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
+		"acknowledge a write under a later lease than it was proposed under",
+		[]edit{{"router/write.go", " || r.Lease.Lapses() != j.lapses", ""}},
+		catcher{"internal/core", "TestAWriteIsNotAcknowledgedUnderALaterLease"},
+	},
+	{
+		"let a vouch cover disks that came after it",
+		[]edit{{"mirror/upkeep.go", " && standing.VouchedAt > s.marks.opened", ""}},
+		catcher{"internal/core", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
+	},
+	{
+		"keep only the last eight marks of a lineage",
+		[]edit{{"replica/lineage.go", "append(slices.Clip(lineage), ", "append(slices.Clip(lineage[max(0, len(lineage)-7):]), "}},
+		catcher{"internal/core/replica", "TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot"},
+	},
+	{
+		"clear the watermark before the log says that the disk is old",
+		[]edit{{"replica/watermark.go", "sync, synced := h.logs.seal()", "sync, synced := func() error { return nil }, func() { h.syncer.request() }"}},
+		catcher{"internal/core/replica", "TestAnOldDiskIsRememberedThoughItsProcessDiesAtOnce"},
+	},
+	{
 		"let a standing word cover a disk that is known to be old",
 		[]edit{{"replica/watermark.go", "if !w.blank() {", "if false {"}},
 		catcher{"internal/core/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
@@ -776,7 +796,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a shard on unproved disks go on because its twin's nodes are up and it has no leader",
-		[]edit{{"mirror/upkeep.go", "twinSilent && standing.Vouched", "twinSilent && (standing.Vouched || standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute)"}},
+		[]edit{{"mirror/upkeep.go", "twinSilent && vouched", "twinSilent && (vouched || standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute)"}},
 		catcher{"internal/core", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
 	},
 	{

@@ -51,6 +51,8 @@ type job struct {
 	needsRemoteLeader bool
 	// confirmed is the index that a quorum read for another node found applied.
 	confirmed uint64
+	// lapses is the lease's count of them as the job was proposed.
+	lapses uint64
 	// fallback is the answer if time runs out.
 	fallback *pb.Response
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one

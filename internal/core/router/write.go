@@ -205,7 +205,7 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.
 func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
-	j.out = true
+	j.out, j.lapses = true, r.Lease.Lapses()
 	done := func(result shard.Result) {
 		ended(result)
 		r.applied(j, s, result)
@@ -271,8 +271,11 @@ func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
 // acknowledge checks the lease again. The process may have been paused since the first check, for
 // long enough that the region was taken over; the write is then stranded, and must not be confirmed.
 // Even a refusal is withheld, since it was judged on records that another region may since have changed.
+//
+// The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
+// demands, but only if some directory still remembers it, and the ruler may have lost its disks.
 func (r *Router) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && !r.Lease.Holds(result.Term.Tolerates(r.region)) {
+	if result.Term != 0 && (!r.Lease.Holds(result.Term.Tolerates(r.region)) || r.Lease.Lapses() != j.lapses) {
 		e := r.errFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
 		r.refuse(j, e)
