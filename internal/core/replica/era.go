@@ -47,8 +47,13 @@ func (g *Group) followEra(era *replicapb.Era) {
 	}
 	i := slices.Index(era.Heirs, g.host.name)
 	if i >= 0 && i < len(era.HeirNonces) && era.Number == g.era()+1 {
+		vouched := era.HeirNonces[i] == g.nonce
+		if g.compared && g.log.last().before(g.floor) { // its floor may be the log of a voter that is now left out
+			g.suspect()
+			g.publish()
+		}
 		g.enterEra(era)
-		g.vouched = era.HeirNonces[i] == g.nonce
+		g.vouched = vouched
 		return
 	}
 	if g.compared {

@@ -128,3 +128,23 @@ func TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory(t *testing.T) {
 	c.start(leader)
 	c.settle()
 }
+
+// b has compared logs with a, which has the longest, when the third goes on without a. Neither heir could ever reach b's floor.
+func TestAnHeirForgetsTheFloorThatALeftOutReplicaSet(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.isolate(third)
+	c.write(1)
+	c.isolate(a)
+	_ = a.lists[0].propose()
+	c.Run(50 * time.Millisecond)
+	c.kill(c.nodes...)
+	c.heal()
+	c.cut(a, third)
+	c.start(c.nodes...)
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.compared })
+	c.vouch(third)
+	c.Run(time.Second)
+	c.heal()
+	c.write(1)
+	c.settle()
+}
