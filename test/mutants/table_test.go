@@ -715,6 +715,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
 	},
 	{
+		"let voters that are all empty compare logs among themselves",
+		[]edit{{"replica/compare.go", " || g.log.last().index == 0 && !slices.ContainsFunc(present, g.hasLog)", ""}},
+		catcher{"internal/core/replica", "TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup"},
+	},
+	{
 		"keep only the last eight marks of a lineage",
 		[]edit{{"replica/lineage.go", "append(slices.Clip(lineage), ", "append(slices.Clip(lineage[max(0, len(lineage)-7):]), "}},
 		catcher{"internal/core/replica", "TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot"},

@@ -85,7 +85,8 @@ func (g *Group) compare() {
 		g.outsider = len(p.voters) > 0 && !voter
 		g.publish()
 	}
-	if !voter || !enough {
+	// Voters that are all empty know no term of the group, so an old Restart would settle their doubt. They wait for revive.
+	if !voter || !enough || g.log.last().index == 0 && !slices.ContainsFunc(present, g.hasLog) {
 		return
 	}
 	if absent := without(p.voters, present...); len(absent) > 0 && !g.vouched && !g.canSpare(absent[0], p.voters) {

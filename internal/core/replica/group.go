@@ -128,6 +128,9 @@ func (g *Group) receive(from *peer, e envelope) {
 		g.owe(e.doubt)
 	}
 	if (g.lead == nil || g.hearFollower(from, e)) && g.screen(from, m) {
+		if m.GetType() == raftpb.MsgApp && m.GetTerm() >= g.term() {
+			g.owe(e.doubt) // a leader's does too, though the roster that names it may be yet to arrive
+		}
 		g.step(m)
 	}
 }

@@ -9,6 +9,9 @@ import (
 // During a move, one replica holds the group and has no vote: the learner before it joins, and the old voter after it leaves.
 // If every voter loses its disk just then, nobody can be elected, and the group cannot be founded afresh either, since that
 // replica says that it exists. It has the only copy, so it is not erased to make way. It makes itself a voter instead.
+//
+// Two such replicas may both do so, since neither need know of the other. Each then needs most of the same empty voters,
+// so only one history is committed. The other is erased when it meets that, and the loss is reported.
 
 // lastReplica reports whether this replica has a log and no vote, while the voters and the placement have nothing.
 func (g *Group) lastReplica() bool {
@@ -16,14 +19,16 @@ func (g *Group) lastReplica() bool {
 	if roster == nil || g.placement == nil || g.log.hasGap() || slices.Contains(roster.Voters, g.host.name) {
 		return false
 	}
-	holds := func(node string) bool { return g.answer(node).GetLastIndex() != 0 }
 	for _, nodes := range [][]string{g.picture().voters, g.placement} {
-		if present, enough := g.quorumOf(nodes); !enough || slices.ContainsFunc(present, holds) {
+		if present, enough := g.quorumOf(nodes); !enough || slices.ContainsFunc(present, g.hasLog) {
 			return false
 		}
 	}
 	return true
 }
+
+// hasLog reports whether another node has answered that its log is not empty.
+func (g *Group) hasLog(node string) bool { return g.answer(node).GetLastIndex() != 0 }
 
 // revive appends a roster of the placement and this replica, which like the founding one is committed as it is written.
 // The voters then compare logs as after any loss of disks, and report one.

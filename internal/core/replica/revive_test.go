@@ -107,3 +107,28 @@ func (c *cluster) leaveBehind(n *node, placement ...string) {
 	c.write(3)
 	c.settle()
 }
+
+// The empty voters hear of the group from c, which cannot revive it yet. If they compared logs among themselves, their
+// doubt would be of term 1, and the first Restart of c's history would settle it. They might then go on with a part
+// of that history, and report nothing.
+func TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup(t *testing.T) {
+	c := running(t, 4, 1)
+	voters := []*node{c.node("a"), c.node("b"), c.node("d")}
+	lastRestart := c.leader(0).group.applied.RestartTerm
+	c.leaveBehind(c.node("c"), "a", "b", "d")
+	c.wipe(voters...)
+	c.mayForget = true
+	c.cut(c.node("c"), c.node("d"))
+	c.start(c.node("c"), voters[0], voters[1])
+	c.Run(time.Second)
+	c.start(voters[2])
+	c.Run(time.Second)
+	for _, n := range voters {
+		if g := n.lists[0].group; g.compared && g.doubt.term <= lastRestart {
+			t.Fatalf("%s has a doubt that an old Restart would settle\n%s", n.name, c)
+		}
+	}
+	c.heal()
+	c.settle()
+	c.wantNoSilentLoss()
+}
