@@ -257,7 +257,10 @@ func TestAnEntryOfTheOutboxThatIsLostCostsOnlyItsRecord(t *testing.T) {
 	c.readsEverywhere(west, "z", scrambled("z"))
 	c.must(west, get("other", "k", written.Token))
 	equal(c, "the number of stranded writes", len(c.ledger(west)), 0)
-	c.eventually("no damage is left", c.undamaged)
+	c.eventually("no damage is left", func() bool {
+		equal(c, "that an alarm outlasts the repair", c.hasAlarm(east, "cannot be repaired"), false)
+		return c.undamaged()
+	})
 }
 
 // restartInTurn leaves nothing in the memory of a region's nodes.

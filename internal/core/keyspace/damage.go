@@ -138,8 +138,8 @@ func (r *Remains) note(err error) *engine.Damage {
 	return d
 }
 
-// Overwritten reports whether a key has changed since it was last saved. It does not block.
-func (s *Space) Overwritten(key []byte) bool {
-	_, decided := s.getUnsaved(committed, key)
-	return decided
+// Damaged reports whether a key's present value is known to be damaged. It does not block.
+func (s *Space) Damaged(key []byte) bool {
+	_, overwritten := s.getUnsaved(committed, key)
+	return !overwritten && s.saved.Damaged(key)
 }

@@ -54,6 +54,10 @@ func (s *Space) Save() error {
 			return err
 		}
 		s.mu.Lock()
+		s.saved.ForgetDamage(func(key []byte) bool {
+			_, overwritten := l.get(key, &l.committed)
+			return overwritten
+		})
 		s.dropOldest()
 		s.mu.Unlock()
 	}

@@ -89,7 +89,7 @@ func (g *Group) HasLostValues() bool { return len(g.repair.lost) > 0 }
 
 // LostValue returns the damage to a key's value if that is one of them, and whether it is no longer worth waiting for.
 func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
-	if lost, known := g.repair.lost[string(key)]; known && !g.keys.Overwritten(key) {
+	if lost, known := g.repair.lost[string(key)]; known && g.keys.Damaged(key) {
 		return lost.Damage, g.host.now >= lost.writtenOffAt
 	}
 	return nil, false

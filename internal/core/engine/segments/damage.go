@@ -135,6 +135,20 @@ func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return nil
 }
 
+// Damaged reports whether Damage lists a key.
+func (s *Space) Damaged(key []byte) bool {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	return s.damage.values[string(key)] != nil
+}
+
+// ForgetDamage takes the values that a Save has overwritten or deleted off that list.
+func (s *Space) ForgetDamage(overwritten func(key []byte) bool) {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	maps.DeleteFunc(s.damage.values, func(_ string, d *engine.Damage) bool { return overwritten(d.Key) })
+}
+
 // recheckIndex forgets damage to the index if every block can be read after all, and has its segments swept again.
 func (s *Space) recheckIndex(v *version) {
 	if v.unreadable != nil {
