@@ -3,8 +3,6 @@ package quota
 import (
 	"cmp"
 	"container/heap"
-
-	"github.com/gammazero/deque"
 )
 
 // Queue serves first the credential that has lately used least, and within that the tenant that has. So a tenant
@@ -27,7 +25,15 @@ type credentialLine struct {
 
 type payerLine[T any] struct {
 	turn
-	items deque.Deque[T]
+	// ring is a place with no item, between the last item and the first.
+	ring Place[T]
+}
+
+// Place is an item's place in a queue.
+type Place[T any] struct {
+	item           T
+	line           *payerLine[T] // nil once it has left
+	previous, next *Place[T]
 }
 
 // Empty reports whether nothing waits.
@@ -37,10 +43,22 @@ func (q *Queue[T]) Empty() bool { return len(q.turns) == 0 }
 func (q *Queue[T]) Has(p Payer) bool { return q.payers[p] != nil }
 
 // Push adds an item behind its payer's others.
-func (q *Queue[T]) Push(p Payer, item T) { q.lineOf(p).items.PushBack(item) }
+func (q *Queue[T]) Push(p Payer, item T) *Place[T] {
+	line := q.lineOf(p)
+	return line.insert(item, line.ring.previous)
+}
 
 // PushFront puts back an item whose turn ended before its work did.
-func (q *Queue[T]) PushFront(p Payer, item T) { q.lineOf(p).items.PushFront(item) }
+func (q *Queue[T]) PushFront(p Payer, item T) *Place[T] {
+	line := q.lineOf(p)
+	return line.insert(item, &line.ring)
+}
+
+func (l *payerLine[T]) insert(item T, after *Place[T]) *Place[T] {
+	place := &Place[T]{item: item, line: l, previous: after, next: after.next}
+	after.next.previous, after.next = place, place
+	return place
+}
 
 func (q *Queue[T]) lineOf(p Payer) *payerLine[T] {
 	if line := q.payers[p]; line != nil {
@@ -50,6 +68,7 @@ func (q *Queue[T]) lineOf(p Payer) *payerLine[T] {
 		q.payers, q.credentials = map[Payer]*payerLine[T]{}, map[uint64]*credentialLine{}
 	}
 	ranks, c, line := q.Usage.rank(p), q.credentials[p.credential], &payerLine[T]{}
+	line.ring.previous, line.ring.next = &line.ring, &line.ring
 	q.arrivals++
 	if c == nil {
 		c = &credentialLine{turn: turn{payer: p, rank: max(ranks.credential, ranks.unused), arrival: q.arrivals}}
@@ -86,7 +105,21 @@ func (q *Queue[T]) Pop(p Payer) (item T, found bool) {
 	if line == nil {
 		return item, false
 	}
-	if item = line.items.PopFront(); line.items.Len() == 0 {
+	item = line.ring.next.item
+	q.Remove(line.ring.next)
+	return item, true
+}
+
+// Remove takes an item out, unless its place is nil or it has left already. Whoever stops paying for an item must
+// remove it: a flood is served last, so what it left behind would pile up for as long as it went on.
+func (q *Queue[T]) Remove(place *Place[T]) {
+	if place == nil || place.line == nil {
+		return
+	}
+	line := place.line
+	place.previous.next, place.next.previous = place.next, place.previous
+	if *place = (Place[T]{}); line.ring.next == &line.ring {
+		p := line.payer
 		c := q.credentials[p.credential]
 		delete(q.payers, p)
 		if heap.Remove(&c.turns, line.index); len(c.turns) == 0 {
@@ -94,7 +127,6 @@ func (q *Queue[T]) Pop(p Payer) (item T, found bool) {
 			heap.Remove(&q.turns, c.index)
 		}
 	}
-	return item, true
 }
 
 // turn is a credential's or a tenant's place in a heap.

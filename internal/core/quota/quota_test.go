@@ -156,3 +156,20 @@ func TestFindingWhoseTurnItIsDoesNotLookAtEveryPayer(t *testing.T) {
 		t.Errorf("it looked at %d", looks)
 	}
 }
+
+func TestAnItemThatIsRemovedLeavesNothingBehind(t *testing.T) {
+	var q Queue[int]
+	a, b := PayerOf("hog", "a"), PayerOf("hog", "b")
+	first, second, _, other := q.Push(a, 1), q.Push(a, 2), q.Push(a, 3), q.Push(b, 4)
+	q.Remove(second)
+	q.Remove(other)
+	for _, want := range []int{1, 3} {
+		if got, _ := q.Pop(q.Next()); got != want {
+			t.Fatalf("the queue gave %d, want %d", got, want)
+		}
+		q.Remove(first) // which has left already
+	}
+	if !q.Empty() || len(q.payers)+len(q.credentials) > 0 {
+		t.Errorf("an empty queue remembers %d payers", len(q.payers))
+	}
+}
