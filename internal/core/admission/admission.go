@@ -81,7 +81,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
 	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
 	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]int{}, excess: c.pacedLane()}
+	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]*arrivals{}, excess: c.pacedLane()}
 	c.writes.probations, c.writes.mayReadBy = map[quota.Payer]*probation{}, map[quota.Payer]int{}
 	c.writes.bulk = c.pacedLane()
 	return c
@@ -101,7 +101,7 @@ func (c *Control) finish(cost Cost) {
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed = 0, now
 
-	factor := c.comfort.review(!c.contended && len(c.Spare.line)+len(c.writes.excess.line)+len(c.writes.bulk.line) == 0, conditions.Cut)
+	factor := c.comfort.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained
 	if c.strained {
 		factor = hardestBrake

@@ -387,3 +387,12 @@ func TestADrainYieldsToTheOtherRegionsClients(t *testing.T) {
 		t.Errorf("it drained %d a second beside their writes, and %d once they had stopped", yielding, drain.served())
 	}
 }
+
+func TestACredentialGainsNothingBySpreadingBulkCommitsOverTenants(t *testing.T) {
+	n := newNode()
+	hog, neighbour := n.offer("hog", 3000, 2000, 1000), n.offer("shop", 5, 5, 100)
+	hog.credential = "hog"
+	if n.settle(hog, neighbour); neighbour.shed > 0 || neighbour.served() < 3 {
+		t.Errorf("%d of the neighbour's bulk commits were shed, and %d a second served", neighbour.shed, neighbour.served())
+	}
+}

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -10,7 +11,7 @@ import (
 // go round, and the line is no longer than there are shards and tenants with work.
 type Lane struct {
 	control *Control
-	line    []func()
+	line    quota.Queue[func()]
 	flying  Cost
 	serving bool
 
@@ -22,8 +23,11 @@ type Lane struct {
 }
 
 // Await calls turn once the lane has room, perhaps at once. If turn still has work, it calls Begin.
-func (l *Lane) Await(turn func()) {
-	l.line = append(l.line, turn)
+func (l *Lane) Await(turn func()) { l.awaitAs(quota.Payer{}, turn) }
+
+// awaitAs is Await for a credential. Credentials take turns, however many of each one's tenants wait.
+func (l *Lane) awaitAs(credential quota.Payer, turn func()) {
+	l.line.Push(credential, turn)
 	l.serve()
 }
 
@@ -45,11 +49,12 @@ func (l *Lane) serve() {
 		return
 	}
 	l.serving = true
-	for len(l.line) > 0 && l.flying < l.window() && l.due() {
-		pop(&l.line)()
+	for !l.line.Empty() && l.flying < l.window() && l.due() {
+		turn, _ := l.line.Pop(l.line.Next())
+		turn()
 	}
 	l.serving = false
-	if len(l.line) > 0 {
+	if !l.line.Empty() {
 		l.control.contended = true
 	}
 }

@@ -31,7 +31,7 @@ func (l *pacedLane) beginAt(pace float64, cost Cost) {
 // adjust multiplies the pace. A pace that was not used says nothing of what the node can bear, so it
 // is never left far above what was.
 func (l *pacedLane) adjust(factor float64, elapsed time.Duration) {
-	if l.begun+l.flying == 0 && len(l.line) == 0 {
+	if l.begun+l.flying == 0 && l.line.Empty() {
 		factor = max(factor, 1) // whatever slowed the clients, it was not this lane
 	}
 	used := float64(l.begun) / elapsed.Seconds()

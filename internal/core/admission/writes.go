@@ -1,9 +1,6 @@
 package admission
 
 import (
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
@@ -66,11 +63,14 @@ type writes struct {
 	probations map[quota.Payer]*probation // of the tenants and credentials that have lately made costly writes
 	mayReadBy  map[quota.Payer]int        // each credential's risky writes that are under way
 
-	waiting   int                 // writes, of all tenants
-	waitingBy map[quota.Payer]int // the same, of each credential that has any
-	backlog   quota.Backlog
-	serving   bool
-	sweeping  bool
+	waiting   int                       // writes, of all tenants
+	waitingBy map[quota.Payer]*arrivals // the same, of each credential that has any
+	// For the next sweep: those credentials, in a fixed order, and the tenants that wait for costly writes.
+	credentials []*arrivals
+	onHold      []*tenant
+	backlog     quota.Backlog
+	serving     bool
+	sweeping    bool
 }
 
 // queueName keeps a tenant's bulk commits, which are each more than its allowance, apart from its other writes.
@@ -80,30 +80,20 @@ type queueName struct {
 	bulk bool
 }
 
-func (q queueName) compare(other queueName) int {
-	if q.name == other.name && q.bulk != other.bulk {
-		if q.bulk {
-			return 1
-		}
-		return -1
-	}
-	return strings.Compare(q.name, other.name)
-}
-
 // tenant is one of a tenant's two queues.
 type tenant struct {
 	queueName
-	waiting          []waiter
-	allowed, excess  Cost // under way
-	mayRead          int  // by the writes under way
-	inLine, inExcess bool
+	waiting                  []waiter
+	allowed, excess          Cost // under way
+	mayRead                  int  // by the writes under way
+	inLine, inExcess, onHold bool
 }
 
 type waiter struct {
 	Writer
-	credential     quota.Payer
-	cost           Cost
-	asked, expires machine.Instant
+	credential      quota.Payer
+	cost            Cost
+	asked, deadline machine.Instant
 }
 
 // Write admits or sheds a tenant's write under a credential, perhaps at once. It admits none after its deadline.
@@ -116,13 +106,13 @@ func (c *Control) Write(credential, name string, cost Cost, deadline machine.Ins
 		t = &tenant{queueName: queue}
 		w.tenants[queue] = t
 	}
-	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, min(now.Add(patience), deadline)}
+	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, deadline}
 	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
 		return
 	}
 	t.waiting, w.waiting = append(t.waiting, next), w.waiting+1
-	w.waitingBy[next.credential]++
+	w.arrive(t, next)
 	w.place(t)
 	w.serve()
 	w.sweepSoon()
@@ -154,7 +144,8 @@ func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
 func (w *writes) take(t *tenant) waiter {
 	first := pop(&t.waiting)
 	w.waiting--
-	if w.waitingBy[first.credential]--; w.waitingBy[first.credential] == 0 {
+	of := w.waitingBy[first.credential]
+	if of.waiting--; of.waiting == 0 {
 		delete(w.waitingBy, first.credential)
 	}
 	return first
@@ -168,6 +159,9 @@ func (w *writes) place(t *tenant) {
 			delete(w.tenants, t.queueName)
 		}
 	case !w.ready(t):
+		if !t.onHold {
+			t.onHold, w.onHold = true, append(w.onHold, t)
+		}
 	case t.fits():
 		if !t.inLine {
 			t.inLine = true
@@ -175,7 +169,7 @@ func (w *writes) place(t *tenant) {
 		}
 	case !t.inExcess:
 		t.inExcess = true
-		w.excessLane(t).Await(func() { w.serveExcess(t) })
+		w.excessLane(t).awaitAs(t.waiting[0].credential, func() { w.serveExcess(t) })
 	}
 }
 
@@ -245,42 +239,4 @@ func (w *writes) excessPace(t *tenant) float64 {
 	default:
 		return max(lane.pace, assuredPace)
 	}
-}
-
-// shedLate sheds from the front, so that those who are served have not waited long either.
-func (w *writes) shedLate(t *tenant) {
-	for now := w.control.m.Now(); len(t.waiting) > 0 && w.late(&t.waiting[0], now); {
-		w.take(t).Shed()
-	}
-}
-
-// late reports whether a write has waited for as long as it may. An overload shortens that only for the
-// credentials that have at least an even share of what waits, so that nobody is refused for another's flood.
-func (w *writes) late(next *waiter, now machine.Instant) bool {
-	// Just after a flood was shed, a neighbour's one write is all that waits.
-	floods := w.waiting > allowance && w.waitingBy[next.credential]*len(w.waitingBy) >= w.waiting
-	return now >= next.expires || floods && w.backlog.Overloaded() && now.Sub(next.asked) > shortPatience
-}
-
-// sweepSoon sees that late writes are shed even if no turn comes.
-func (w *writes) sweepSoon() {
-	if w.sweeping {
-		return
-	}
-	w.sweeping = true
-	w.control.m.After(sweepPeriod, func() {
-		waiting := false
-		for _, name := range slices.SortedFunc(maps.Keys(w.tenants), queueName.compare) {
-			if t := w.tenants[name]; t != nil {
-				w.shedLate(t)
-				w.place(t)
-				waiting = waiting || len(t.waiting) > 0
-			}
-		}
-		w.serve()
-		w.sweeping = false
-		if waiting {
-			w.sweepSoon()
-		}
-	})
 }
