@@ -8,12 +8,14 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/call/callpb"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 
 const (
 	gap         = 2 * time.Millisecond
 	packetBytes = 1 << 20
+	largeBytes  = 32 << 10
 )
 
 // Message is a pointer to a generated message.
@@ -30,20 +32,31 @@ type Line[Q, A any, PQ Message[Q], PA Message[A]] struct {
 	serve     func(from machine.Sender, question *Q, answer func(*A))
 	deadlines *machine.Deadlines
 	lastID    uint64
-	waiting   map[uint64]pending[A]
+	waiting   map[uint64]*pending[A]
 	queues    map[machine.Peer]*queue
+	usage     *quota.Usage // of the windows, once there is one
+	large     *Line[Q, A, PQ, PA]
 }
 
 type pending[A any] struct {
 	to      machine.Peer
 	done    func(*A)
-	timeout *machine.Deadline
+	timeout timeout
 }
 
+// queue is what is to be sent to one peer.
 type queue struct {
+	to       machine.Peer
 	packet   *callpb.Packet
 	size     int
 	throttle *machine.Throttle
+	// received is the number of the peer's latest packet.
+	received uint64
+
+	// These are made when a caller first waits for room (turns.go).
+	window  *window
+	waiting quota.Queue[*waiter]
+	probe   *machine.Throttle
 }
 
 // NewLine starts serving a topic. serve may answer later, or never.
@@ -53,62 +66,115 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 	l := &Line[Q, A, PQ, PA]{
 		m: m, topic: topic, serve: serve, deadlines: machine.NewDeadlines(m),
 		lastID:  m.Random(), // so that an answer to an earlier life is not taken for one to this
-		waiting: map[uint64]pending[A]{}, queues: map[machine.Peer]*queue{},
+		waiting: map[uint64]*pending[A]{}, queues: map[machine.Peer]*queue{},
 	}
 	m.Handle(topic, l.receive)
 	return l
 }
 
+// SendLargeAnswersBy gives large answers a topic of their own, on another connection. Nothing can overtake an answer once
+// it has been sent, and a megabyte takes seconds on a narrow link.
+func (l *Line[Q, A, PQ, PA]) SendLargeAnswersBy(topic machine.Topic) {
+	l.large = NewLine[Q, A, PQ, PA](l.m, topic, l.serve)
+	l.large.waiting = l.waiting
+}
+
+// ForAnswer returns the line that an answer of so many bytes takes, and so the one on which to await its turn.
+func (l *Line[Q, A, PQ, PA]) ForAnswer(bytes int) *Line[Q, A, PQ, PA] {
+	if l.large != nil && bytes > largeBytes {
+		return l.large
+	}
+	return l
+}
+
 // Ask calls done once: with the answer, or with nil if none has come by the deadline.
 func (l *Line[Q, A, PQ, PA]) Ask(to machine.Peer, question *Q, deadline machine.Instant, done func(*A)) {
+	l.AskUntil(to, question, By(deadline), done)
+}
+
+// AskUntil is Ask with a deadline that may move.
+func (l *Line[Q, A, PQ, PA]) AskUntil(to machine.Peer, question *Q, until Until, done func(*A)) {
 	l.lastID++
-	id := l.lastID
-	l.waiting[id] = pending[A]{to, done, l.deadlines.At(deadline, func() { l.settle(id, nil) })}
+	id, p := l.lastID, &pending[A]{to: to, done: done}
+	l.waiting[id] = p
+	p.timeout.set(l.m, l.deadlines, until, func() { l.settle(id, nil) })
 	part := &callpb.Part{Id: id, Body: codec.Encode(PQ(question))}
 	packet := l.room(to, part)
 	packet.Questions = append(packet.Questions, part)
 }
 
-// GiveUp ends the wait for a peer's answers now, as the deadlines would later.
+// GiveUp ends the waits for a peer's answers, and for room to send to it, now, as the deadlines would later.
 func (l *Line[Q, A, PQ, PA]) GiveUp(on machine.Peer) {
 	for _, id := range slices.Sorted(maps.Keys(l.waiting)) {
-		if l.waiting[id].to == on {
+		if p := l.waiting[id]; p != nil && p.to == on {
 			l.settle(id, nil)
 		}
 	}
+	l.queue(on).dismiss()
 }
 
 func (l *Line[Q, A, PQ, PA]) settle(id uint64, answer *A) {
 	if a, ok := l.waiting[id]; ok {
 		delete(l.waiting, id)
-		a.timeout.Cancel()
+		a.timeout.cancel()
 		a.done(answer)
 	}
 }
 
-// room returns the packet that a part should join.
-func (l *Line[Q, A, PQ, PA]) room(to machine.Peer, part *callpb.Part) *callpb.Packet {
+func (l *Line[Q, A, PQ, PA]) queue(to machine.Peer) *queue {
 	q := l.queues[to]
 	if q == nil {
-		q = &queue{}
-		q.throttle = machine.NewThrottle(l.m, gap, func() { l.flush(to, q) })
+		q = &queue{to: to}
+		q.throttle = machine.NewThrottle(l.m, gap, func() { l.flush(q) })
 		l.queues[to] = q
 	}
-	if q.size+len(part.Body) > packetBytes {
-		l.flush(to, q)
+	return q
+}
+
+// room returns the packet that a part should join.
+func (l *Line[Q, A, PQ, PA]) room(to machine.Peer, part *callpb.Part) *callpb.Packet {
+	q, size := l.queue(to), len(part.Body)+partBytes
+	// A window holds several packets, so that room comes a little at a time and not once in a round trip.
+	if q.size > 0 && (q.size+size > packetBytes || q.window != nil && q.size >= q.window.bytes/4) {
+		l.flush(q)
 	}
+	q.size += size
+	q.throttle.Kick()
+	return q.open()
+}
+
+// open sees that there is a packet to send, though it may stay empty.
+func (q *queue) open() *callpb.Packet {
 	if q.packet == nil {
 		q.packet = &callpb.Packet{}
 	}
-	q.size += len(part.Body)
-	q.throttle.Kick()
 	return q.packet
 }
 
-func (l *Line[Q, A, PQ, PA]) flush(to machine.Peer, q *queue) {
-	if q.packet != nil {
-		l.m.Send(to, l.topic, codec.Encode(q.packet))
-		q.packet, q.size = nil, 0
+func (l *Line[Q, A, PQ, PA]) flush(q *queue) {
+	if q.packet == nil {
+		return
+	}
+	// A mere acknowledgement has no number, or two peers could acknowledge each other's for ever.
+	if q.packet.Acknowledged = q.received; q.window != nil && (q.size > 0 || q.packet.Urgent) {
+		q.packet.Number, q.packet.Urgent = q.window.launch(q.size, l.m.Now())
+	}
+	l.m.Send(q.to, l.topic, codec.Encode(q.packet))
+	q.packet, q.size = nil, 0
+}
+
+// hear does the part of receiving a packet that concerns the windows, on both sides.
+func (l *Line[Q, A, PQ, PA]) hear(q *queue, packet *callpb.Packet) {
+	if packet.Number != 0 {
+		q.received = packet.Number
+	}
+	if packet.Urgent {
+		q.open()
+		q.throttle.Kick()
+	}
+	if q.window != nil && packet.Acknowledged != 0 {
+		q.window.acknowledge(packet.Acknowledged, l.m.Now())
+		l.giveTurns(q)
 	}
 }
 
@@ -116,6 +182,9 @@ func (l *Line[Q, A, PQ, PA]) receive(from machine.Sender, body []byte) {
 	var packet callpb.Packet
 	if !l.decoded(from, packet.UnmarshalVTUnsafe(body)) {
 		return
+	}
+	if packet.Number != 0 || packet.Acknowledged != 0 {
+		l.hear(l.queue(from.Peer), &packet)
 	}
 	for _, part := range packet.Answers {
 		if answer := new(A); l.decoded(from, PA(answer).UnmarshalVT(part.Body)) {
@@ -126,7 +195,7 @@ func (l *Line[Q, A, PQ, PA]) receive(from machine.Sender, body []byte) {
 		if question, id := new(Q), part.Id; l.decoded(from, PQ(question).UnmarshalVT(part.Body)) {
 			l.serve(from, question, func(answer *A) {
 				part := &callpb.Part{Id: id, Body: codec.Encode(PA(answer))}
-				packet := l.room(from.Peer, part)
+				packet := l.ForAnswer(len(part.Body)).room(from.Peer, part)
 				packet.Answers = append(packet.Answers, part)
 			})
 		}

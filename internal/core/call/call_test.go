@@ -1,6 +1,7 @@
 package call
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/call/callpb"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 )
@@ -103,4 +105,57 @@ func FuzzPacket(f *testing.F) {
 			t.Fatalf("the next question was answered %v", got)
 		}
 	})
+}
+
+// The path carries 8 MiB a second. Whatever the flood has sent is in front of the neighbour's question.
+func TestAFloodWaitsAtItsSenderAndStillFillsThePath(t *testing.T) {
+	w := sim.NewWorld(1)
+	var busyUntil time.Duration
+	w.Sent = func(from machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) {
+		if from.Peer == asker {
+			busyUntil = max(busyUntil, w.Now()) + time.Duration(len(body))*time.Second/(8<<20)
+		}
+	}
+	w.Delay = func(from, _ machine.Peer) time.Duration {
+		if from == asker {
+			return busyUntil - w.Now() + 35*time.Millisecond
+		}
+		return 35 * time.Millisecond
+	}
+	NewLine(w.Start(server.Address, server, 0), machine.TopicCall, func(_ machine.Sender, _ *note, answer func(*note)) { answer(&note{}) })
+	m, line := start(w, asker, atOnce)
+	served := 0
+	for i := range 8 << 10 {
+		line.AskInTurn(server, quota.PayerOf("hog", fmt.Sprint(i)), &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Minute), func(*note) { served++ })
+	}
+	for range 8 {
+		answered := false
+		line.AskInTurn(server, quota.PayerOf("shop", "acme"), &note{}, m.Now().Add(200*time.Millisecond), func(a *note) { answered = a != nil })
+		if w.Run(500 * time.Millisecond); !answered {
+			t.Fatalf("the neighbour had no answer in 200 ms, with %v of the flood on the path", busyUntil-w.Now())
+		}
+	}
+	if most := 4 << 10; served < most*8/10 {
+		t.Errorf("the flood had %d answers, and the path could have carried %d", served, most)
+	}
+}
+
+func TestAWindowThatWasLostOpensAgain(t *testing.T) {
+	w := sim.NewWorld(1)
+	start(w, server, atOnce)
+	m, line := start(w, asker, atOnce)
+	w.Blocked = func(_, _ machine.Peer) bool { return true }
+	for range 100 {
+		line.AskInTurn(server, quota.Payer{}, &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Second), func(*note) {})
+	}
+	w.Run(2 * time.Second)
+	if !line.queues[server].waiting.Empty() {
+		t.Error("questions that have expired still have their places")
+	}
+	w.Blocked = nil
+	answered := false
+	line.AskInTurn(server, quota.Payer{}, &note{}, m.Now().Add(time.Second), func(a *note) { answered = a != nil })
+	if w.Run(time.Second); !answered {
+		t.Error("a question after the heal had no answer")
+	}
 }

@@ -23,9 +23,15 @@ const (
 
 // Packet is all that one process has for another on a topic at one moment.
 type Packet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Questions     []*Part                `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"`
-	Answers       []*Part                `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Questions []*Part                `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"`
+	Answers   []*Part                `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	// Packets are numbered once callers have used the line, so that their sender can tell how much is still on its way.
+	Number uint64 `protobuf:"fixed64,3,opt,name=number,proto3" json:"number,omitempty"`
+	// The receiver should acknowledge this one even if it has nothing else to send.
+	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The number of the latest packet that the sender has had from the receiver.
+	Acknowledged  uint64 `protobuf:"fixed64,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +78,27 @@ func (x *Packet) GetAnswers() []*Part {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *Packet) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Packet) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Packet) GetAcknowledged() uint64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return 0
 }
 
 type Part struct {
@@ -130,10 +157,13 @@ var File_internal_core_call_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_core_call_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"$internal/core/call/callpb/call.proto\x12\rhomeport.call\"j\n" +
+	"$internal/core/call/callpb/call.proto\x12\rhomeport.call\"\xbe\x01\n" +
 	"\x06Packet\x121\n" +
 	"\tquestions\x18\x01 \x03(\v2\x13.homeport.call.PartR\tquestions\x12-\n" +
-	"\aanswers\x18\x02 \x03(\v2\x13.homeport.call.PartR\aanswers\"*\n" +
+	"\aanswers\x18\x02 \x03(\v2\x13.homeport.call.PartR\aanswers\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x06R\x06number\x12\x16\n" +
+	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\"\n" +
+	"\facknowledged\x18\x05 \x01(\x06R\facknowledged\"*\n" +
 	"\x04Part\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04bodyB1Z/tidewell.dev/homeport/internal/core/call/callpbb\x06proto3"
