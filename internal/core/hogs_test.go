@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -76,3 +77,76 @@ func TestTenantsAreNotCreatedBeyondTheMemoryForThem(t *testing.T) {
 }
 
 func longName(i int) string { return fmt.Sprintf("%0200d", i) }
+
+// floodAs keeps some requests of a credential under way at a node, until the test ends.
+func (c *cluster) floodAs(credential string, n *node, underWay int, request func(i int) *pb.Request) {
+	sent := 0
+	var send func()
+	send = func() {
+		sent++
+		n.core.Submit(credential, []*pb.Request{request(sent)}, func(*pb.Response) { c.After(50*time.Millisecond, send) })
+	}
+	for range underWay {
+		send()
+	}
+}
+
+// The link carries 8 Mbit/s on each connection, and each flood has several seconds of that under way, over many tenants.
+func TestACredentialThatFillsANarrowLinkFailsNobodyElse(t *testing.T) {
+	t.Parallel()
+	const tenants = 8
+	hog := func(i int) string { return fmt.Sprint("hog", i%tenants) }
+	for name, size := range map[string]int{"small writes": 20 << 10, "large writes": 100 << 10} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.create("acme", east)
+			for i := range tenants {
+				c.must(east, creation(hog(i), east))
+			}
+			c.converge()
+			c.narrowLink(1 << 20)
+			leader, _ := c.leaderOf(west, "acme")
+			document := noise(0, size/2)
+			c.floodAs("hog", leader, 12<<20/size, func(i int) *pb.Request { return put(hog(i), "k", document, "") })
+			for range 6 {
+				c.Run(300 * time.Millisecond)
+				c.must(west, put("acme", "k", document, ""))
+			}
+		})
+	}
+}
+
+// West gets none of East's entries, so it passes on every read that has a new token.
+func TestACredentialThatFloodsRemoteReadsFailsNobodyElses(t *testing.T) {
+	t.Parallel()
+	for name, load := range map[string]struct{ bytes, underWay int }{"small answers": {10 << 10, 9000}, "large answers": {800 << 10, 20}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			for _, tenant := range []string{"acme", "hog"} {
+				c.create(tenant, east)
+				c.must(east, put(tenant, "k", "1", ""))
+			}
+			c.converge()
+			c.narrowLink(1 << 20)
+			narrow := c.Sent
+			c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+			drop := c.Sent
+			c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+				narrow(from, to, topic, body)
+				drop(from, to, topic, body)
+			}
+			read := func(tenant, document string) *pb.Request {
+				request := get(tenant, "k", c.must(east, put(tenant, "k", document, "")).GetCommit().Token)
+				request.GetGet().WaitMs = 1
+				return request
+			}
+			n, own, hogs := c.nodes[west][0], read("acme", "2"), read("hog", noise(0, load.bytes/2))
+			c.readsFrom(east, n, own.CloneVT(), "2")
+			c.floodAs("hog", n, load.underWay, func(int) *pb.Request { return hogs.CloneVT() })
+			for range 4 {
+				c.Run(300 * time.Millisecond)
+				c.readsFrom(east, n, own.CloneVT(), "2")
+			}
+		})
+	}
+}

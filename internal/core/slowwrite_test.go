@@ -61,3 +61,32 @@ func TestAFloodOnSlowMachinesIsServedOrShed(t *testing.T) {
 		})
 	}
 }
+
+func TestAForwardedWriteOutlastsABusyOwner(t *testing.T) {
+	t.Parallel()
+	for name, busy := range map[string]func(c *cluster, owner *node){
+		"slow rounds": func(c *cluster, _ *node) { c.slowRounds(east, 1200*time.Millisecond) },
+		"a queue": func(c *cluster, owner *node) {
+			c.slowRounds(east, 500*time.Millisecond)
+			var burst []*pb.Request
+			for i := range 900 {
+				burst = append(burst, put("east", fmt.Sprint(i), "1", ""))
+			}
+			c.sendAll(owner, burst...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSteadyCluster(t)
+			owner, _ := c.leaderOf(east, "east")
+			leader, others := c.leaderOf(west, "east")
+			for i, n := range []*node{leader, others[0], others[1]} {
+				key := [...]string{"", "", "key"}[i]
+				usual := c.Delay
+				busy(c, owner)
+				equal(c, "the error at "+n.name, c.doAt(n, put("east", "forwarded", "1", key)).GetError(), nil)
+				c.Delay = usual
+				c.Run(5 * time.Second)
+			}
+		})
+	}
+}

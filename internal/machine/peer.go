@@ -62,6 +62,7 @@ const (
 	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
 	TopicFarBody    Topic = 16 // the requests of large far writes, ahead of their orders
 	TopicFarRead    Topic = 20 // reads passed on over the link
+	TopicFarPage    Topic = 21 // the large answers to those
 	TopicRepair     Topic = 30 // values that a replica cannot read, from either region
 	TopicGap        Topic = 31 // entries that a replica's log has lost to damage
 	TopicLeaseRaft  Topic = 24 // as TopicRaft, for the directory, on which the lease depends
@@ -76,11 +77,12 @@ const (
 	LaneData
 	LaneCalls
 	LaneReads
+	LaneLarge
 	LaneBulk
 )
 
 // ForCallers reports whether a lane carries callers' requests and answers, which nothing in the core bounds.
-func (l Lane) ForCallers() bool { return l == LaneCalls || l == LaneReads }
+func (l Lane) ForCallers() bool { return l == LaneCalls || l == LaneReads || l == LaneLarge }
 
 // Lane returns the lane that the topic travels on.
 func (t Topic) Lane() Lane {
@@ -91,7 +93,9 @@ func (t Topic) Lane() Lane {
 		return LaneCalls
 	case TopicFarRead:
 		return LaneReads
-	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas, TopicRepair, TopicGap:
+	case TopicFarBody, TopicFarPage:
+		return LaneLarge
+	case TopicSnapshot, TopicSeed, TopicAtlas, TopicRepair, TopicGap:
 		return LaneBulk
 	default:
 		return LaneControl
@@ -105,7 +109,7 @@ func (t Topic) Allowed(from, to Site) bool {
 		return true
 	case TopicRepair:
 		return from != Witness && to != Witness
-	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicFarRead, TopicSeed:
+	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicFarRead, TopicFarPage, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:
 		return from == to

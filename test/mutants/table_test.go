@@ -629,12 +629,12 @@ var mutants = []mutant{
 	},
 	{
 		"order a large far write after a pause",
-		[]edit{{"mirror/largewrite.go", "receipt.GetStored() && !w.overdue()", "receipt.GetStored()"}},
+		[]edit{{"mirror/largewrite.go", "receipt.GetStored() && mr.m.Now() < until()", "receipt.GetStored()"}},
 		catcher{"internal/core", "TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied"},
 	},
 	{
 		"wait out a cut with a large far write",
-		[]edit{{"mirror/largewrite.go", "return silent && now >= w.Deadline ||", "return silent && false ||"}},
+		[]edit{{"mirror/farwrite.go", "return min(a.AnswerBy, a.silentSince().Add(limits.FarWriteWait))", "return a.AnswerBy"}},
 		catcher{"internal/core", "TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
 	},
 	{

@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/core/directory"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
@@ -56,7 +57,7 @@ type Mirror struct {
 	lease     *lease.Service
 	admission *admission.Control
 	// ServeFar carries out the writes that the other region forwards.
-	ServeFar func(w FarWrite, answer func(*pb.Response))
+	ServeFar func(w FarWrite, answer func(FarOutcome))
 	// Met tells that a shard has just become Linked.
 	Met func(shard uint32)
 	// CallRoll has the shards that this node leads find out whether they still do.
@@ -86,7 +87,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	}
 	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
 	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
-	mr.bodies = bodies{m: m, byID: map[uint64]*pb.Request{}}
+	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
 	mr.uploads = call.NewLine(m, machine.TopicFarBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)

@@ -29,7 +29,8 @@ type peer struct {
 	clock   machine.PeerClock
 	streams []*stream // whose twins it leads
 	hellos  []*mirrorpb.Hello
-	large   []*largeWrite // in the order of their coming
+	// attempts counts the writes that are being forwarded to it.
+	attempts int
 
 	data, greetings *machine.Throttle
 	sent, beaten    machine.Instant
@@ -96,10 +97,12 @@ func (p *peer) sendData() {
 
 // pulse sends a heartbeat if one is due, and reports whether the peer is worth remembering.
 func (p *peer) pulse() bool {
-	p.watchLarge()
+	if p.attempts > 0 {
+		p.probe()
+	}
 	now := p.mirror.m.Now()
 	if len(p.streams) == 0 {
-		return now.Sub(p.used) < forgetAfter
+		return p.attempts > 0 || now.Sub(p.used) < forgetAfter
 	}
 	if now.Sub(p.sent) >= pulsePeriod/2 || now.Sub(p.beaten) >= beatSlack {
 		envelope := &mirrorpb.Envelope{}

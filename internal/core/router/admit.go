@@ -2,7 +2,6 @@ package router
 
 import (
 	"tidewell.dev/homeport/internal/core/admission"
-	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -52,11 +51,10 @@ func (c *candidate) Admit(pass admission.Pass) {
 		return
 	}
 	r.m.Observe(machine.StageAdmission, r.m.Now().Sub(j.began))
-	payer := quota.PayerFor(j.Actor, j.GetRequest()) // A job that is answered meanwhile lets go of its request.
 	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
 	r.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)
-		r.Usage.Charge(payer, result.Took)
+		r.Usage.Charge(j.payer, result.Took)
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
 	})

@@ -72,6 +72,6 @@ func (r *Router) wake(s *shard.Shard) {
 		return over
 	})
 	for _, j := range ready {
-		r.readHere(j, s)
+		r.inTurn(j, func(j *job) { r.readHere(j, s) })
 	}
 }

@@ -105,7 +105,7 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 // Do answers one request.
 func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if request.Far {
-		r.askFar(request, reply)
+		r.askFar(actor, request, reply)
 		return
 	}
 	switch body := request.Body.(type) {
@@ -118,23 +118,23 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	case *pb.Request_SetQuota:
 		r.setQuota(actor, request, reply)
 	case *pb.Request_ReadLog:
-		r.askShard(body.ReadLog.Shard, request, reply)
+		r.askShard(actor, body.ReadLog.Shard, request, reply)
 	case *pb.Request_Routes:
 		reply(r.routes())
 	case *pb.Request_Status:
 		r.status(body.Status, reply)
 	case *pb.Request_ListTenants:
-		r.listTenants(body.ListTenants, reply)
+		r.listTenants(actor, body.ListTenants, reply)
 	case *pb.Request_ListStranded:
-		r.listStranded(body.ListStranded, reply)
+		r.listStranded(actor, body.ListStranded, reply)
 	case *pb.Request_ListTakeovers:
-		r.listTakeovers(request, reply)
+		r.listTakeovers(actor, request, reply)
 	case *pb.Request_ListLosses:
-		r.listLosses(request, reply)
+		r.listLosses(actor, request, reply)
 	case *pb.Request_ClearLosses:
 		r.clearLosses(actor, request, reply)
 	case *pb.Request_Digest:
-		r.digest(request, reply)
+		r.digest(actor, request, reply)
 	default:
 		if request.GetVouch().GetFor() == "disks" {
 			r.vouchDisks(actor, request, reply)
@@ -145,7 +145,7 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 }
 
 // serveNear answers another node of the region.
-func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	switch {
 	case q.GetSurvey().GetRegion():
 		r.surveyFor(answer)
@@ -156,7 +156,7 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):
-		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+		if j := (&job{Question: q, source: nearNode, asker: asker{r.line, from.Peer}, reply: answer}); !j.changes() {
 			r.start(j, patienceOf(q))
 		} else if !r.refuseIfLate(q, answer) {
 			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
@@ -165,10 +165,10 @@ func (r *Router) serveNear(_ machine.Sender, q *routerpb.Question, answer func(*
 }
 
 // serveFar answers a write that the other region has forwarded.
-func (r *Router) serveFar(w mirror.FarWrite, answer func(*pb.Response)) {
+func (r *Router) serveFar(w mirror.FarWrite, answer func(mirror.FarOutcome)) {
 	tenant, ok := tenantOf(w.Request)
 	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil && w.Request.GetSetQuota() == nil {
-		answer(pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response())
+		answer(mirror.FarOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
 		return
 	}
 	r.start(&job{
@@ -176,9 +176,10 @@ func (r *Router) serveFar(w mirror.FarWrite, answer func(*pb.Response)) {
 		source:   farRegion, farEpoch: w.Epoch,
 		reply: func(a *routerpb.Answer) {
 			if a.Declined {
-				a.Response = nil
+				answer(mirror.FarOutcome{Queued: a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED})
+			} else {
+				answer(mirror.FarOutcome{Response: a.Response})
 			}
-			answer(a.Response)
 		},
 	}, w.Deadline.Sub(r.m.Now()))
 }

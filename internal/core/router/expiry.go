@@ -67,10 +67,10 @@ func (r *Router) clocked(a *routerpb.Answer) *routerpb.Answer {
 	return a
 }
 
-// farDeadline returns when to give up on a far write.
-func (j *job) farDeadline() machine.Instant {
+// entered returns the earliest that a write can have entered the region.
+func (j *job) entered() machine.Instant {
 	if j.source == nearNode {
-		return min(j.deadline, askedAt(j.Question).Add(limits.FarWriteWait))
+		return askedAt(j.Question)
 	}
-	return min(j.deadline, j.began.Add(limits.FarWriteWait))
+	return j.began
 }

@@ -16,7 +16,7 @@ import (
 const shardsAtOnce = 16
 
 // gather puts a request to every shard, and calls done with all the answers or reply with the first refusal.
-func (r *Router) gather(request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
+func (r *Router) gather(actor string, request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
 	// Neighbouring shards share machines, so they are taken in strides.
 	var order []uint32
 	stride := (len(r.shards) + shardsAtOnce - 1) / shardsAtOnce
@@ -33,7 +33,7 @@ func (r *Router) gather(request *pb.Request, reply func(*pb.Response), done func
 		}
 		id := order[0]
 		order = order[1:]
-		r.askShard(id, request, func(response *pb.Response) {
+		r.askShard(actor, id, request, func(response *pb.Response) {
 			responses[id] = response
 			left--
 			switch {
@@ -53,12 +53,12 @@ func (r *Router) gather(request *pb.Request, reply func(*pb.Response), done func
 	}
 }
 
-func (r *Router) digest(request *pb.Request, reply func(*pb.Response)) {
+func (r *Router) digest(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if id := request.GetDigest().Shard; id != nil {
-		r.askShard(*id, request, reply)
+		r.askShard(actor, *id, request, reply)
 		return
 	}
-	r.gather(request, reply, func(responses []*pb.Response) {
+	r.gather(actor, request, reply, func(responses []*pb.Response) {
 		var digests []*pb.DigestResponse
 		for _, response := range responses {
 			digests = append(digests, response.GetDigest())
@@ -68,11 +68,11 @@ func (r *Router) digest(request *pb.Request, reply func(*pb.Response)) {
 }
 
 // listTakeovers adds up what each shard knows of each takeover.
-func (r *Router) listTakeovers(request *pb.Request, reply func(*pb.Response)) {
+func (r *Router) listTakeovers(actor string, request *pb.Request, reply func(*pb.Response)) {
 	compare := func(a, b *pb.Takeover) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.From, b.From), cmp.Compare(a.Reason, b.Reason))
 	}
-	r.gather(request, reply, func(responses []*pb.Response) {
+	r.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Takeover
 		listedBy := map[*pb.Takeover]int{}
 		for _, response := range responses {
@@ -112,6 +112,7 @@ func (r *Router) listTakeovers(request *pb.Request, reply func(*pb.Response)) {
 // number, a dot, and that shard's own cursor.
 type paging[T interface{ SizeVT() int }] struct {
 	router *Router
+	actor  string
 	reply  func(*pb.Response)
 	ask    func(cursor string, limit uint32) *pb.Request
 	unwrap func(*pb.Response) (items []T, next string)
@@ -131,7 +132,7 @@ func (p *paging[T]) start(cursor string, limit uint32) {
 }
 
 func (p *paging[T]) fill(id uint32, cursor string, room int) {
-	p.router.askShard(id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
+	p.router.askShard(p.actor, id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
 		if response.GetError() != nil {
 			p.reply(response)
 			return
@@ -157,9 +158,9 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 	})
 }
 
-func (r *Router) listTenants(q *pb.ListTenantsRequest, reply func(*pb.Response)) {
+func (r *Router) listTenants(actor string, q *pb.ListTenantsRequest, reply func(*pb.Response)) {
 	(&paging[*pb.Tenant]{
-		router: r, reply: reply,
+		router: r, actor: actor, reply: reply,
 		ask: func(cursor string, limit uint32) *pb.Request {
 			return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: q.Owner, Cursor: cursor, Limit: limit}}}
 		},
@@ -176,14 +177,14 @@ func (r *Router) listTenants(q *pb.ListTenantsRequest, reply func(*pb.Response))
 // A region without its lease may itself have been taken over.
 func (r *Router) ledgerSettled() bool { return !r.Lease.Standing().Deposed.Valid() && !r.unconfirmed() }
 
-func (r *Router) listStranded(q *pb.ListStrandedRequest, reply func(*pb.Response)) {
+func (r *Router) listStranded(actor string, q *pb.ListStrandedRequest, reply func(*pb.Response)) {
 	ask := func(cursor string, limit uint32) *pb.Request {
 		page := &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Kind: q.Kind, Cursor: cursor, Limit: limit}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
 	complete := r.ledgerSettled()
 	if q.Tenant != "" {
-		r.askShard(r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
+		r.askShard(actor, r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
 			if page := response.GetListStranded(); page != nil {
 				page.Complete = page.Complete && complete
 			}
@@ -192,7 +193,7 @@ func (r *Router) listStranded(q *pb.ListStrandedRequest, reply func(*pb.Response
 		return
 	}
 	(&paging[*pb.StrandedWrite]{
-		router: r, reply: reply, ask: ask,
+		router: r, actor: actor, reply: reply, ask: ask,
 		unwrap: func(r *pb.Response) ([]*pb.StrandedWrite, string) {
 			complete = complete && r.GetListStranded().GetComplete()
 			return r.GetListStranded().GetItems(), r.GetListStranded().GetNext()

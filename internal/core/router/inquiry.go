@@ -24,7 +24,7 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 	}
 	switch leader, known := r.Directory.Resolve(s.Status().Leader); {
 	case origin != r.region:
-		r.askFar(probe, heed)
+		r.askFar(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
 			if _, strange := s.StrangeToken(request); err == nil && strange && r.Mirror.Linked(s.ID) {
@@ -32,8 +32,10 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 			}
 		})
 	case known && !j.Latest:
-		q := &routerpb.Question{Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe}}
-		r.line.Ask(leader, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+		q := &routerpb.Question{
+			Actor: j.Actor, Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
+		}
+		r.line.AskInTurn(leader, j.payer, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
 	}
 }
 
@@ -45,7 +47,7 @@ func (r *Router) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	case origin != r.region && r.Mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.passRemote(j, notYet):
 		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
-		r.askFar(probeOf(j.GetRequest()), func(response *pb.Response) {
+		r.askFar(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}

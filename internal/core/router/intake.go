@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
-	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/machine"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // leastPerTurn is how many requests a turn of the loop may always start.
@@ -16,7 +14,7 @@ const leastPerTurn = 128
 //
 // The loop runs its events in the order in which they came. A caller that posts 30,000 requests for the routes, at
 // 5 µs each, would put 150 ms in front of every step of every write, and of an operator's failover. So a
-// turn starts only so many requests, and the rest wait here, where whoever has used least goes first.
+// turn takes only so many steps of requests, and the rest wait here, where they are timed and whoever has used least goes first.
 type intake struct {
 	m       machine.Machine
 	started int // since the last drain
@@ -32,9 +30,25 @@ func (in *intake) enter() bool {
 	return !in.due && in.started <= leastPerTurn
 }
 
-func (in *intake) wait(payer quota.Payer, start func()) {
-	in.waiting.Push(payer, start)
+func (in *intake) wait(payer quota.Payer, step func()) *quota.Place[func()] {
 	in.drainSoon()
+	return in.waiting.Push(payer, step)
+}
+
+// inTurn takes a further step of a job, in its payer's turn. One event can set off any number of jobs, as when a
+// shard gets a leader or an entry that they all waited for, and their steps are as much a flood as their starts were.
+func (r *Router) inTurn(j *job, step func(*job)) {
+	switch {
+	case j.answered():
+	case r.intake.enter():
+		step(j)
+	default:
+		j.step = r.intake.wait(j.payer, func() {
+			if !j.answered() {
+				step(j)
+			}
+		})
+	}
 }
 
 func (in *intake) drainSoon() {
@@ -62,43 +76,3 @@ func (in *intake) drain() {
 }
 
 const longestDrain = 5 * time.Millisecond
-
-// leastPassedBytes has room for two of the largest commits.
-const leastPassedBytes = 64 << 20
-
-// receive starts a job that another node has passed on, from either region. That node has charged the caller, but
-// twenty nodes can each send their whole share to the one that leads a shard. So it is charged again here.
-func (r *Router) receive(j *job) {
-	request := j.GetRequest()
-	if request == nil || j.isOrder() { // Only an admin can cause these.
-		r.advance(j)
-		return
-	}
-	held := quota.Holding{Payer: quota.PayerFor(j.Actor, request), Bytes: quota.Weight(request, request.SizeVT())}
-	if request.MayAskEveryShard() {
-		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
-	}
-	if !r.passedMemory.Reserve(held) {
-		r.refuse(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", r.m.Self().Name))
-		return
-	}
-	// A job that expires while it waits stays in the queue, so it keeps its memory until it comes up. Otherwise a flood's
-	// next job would take that memory, and the queue would grow without limit.
-	reply, queued := j.reply, !r.intake.enter()
-	j.reply = func(a *routerpb.Answer) {
-		if !queued {
-			r.passedMemory.Release(held)
-		}
-		reply(a)
-	}
-	if !queued {
-		r.advance(j)
-		return
-	}
-	r.intake.wait(held.Payer, func() {
-		if queued = false; j.answered() {
-			r.passedMemory.Release(held)
-		}
-		r.advance(j)
-	})
-}

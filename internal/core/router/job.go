@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/replica"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -36,9 +37,14 @@ const (
 type job struct {
 	*routerpb.Question // nil once answered
 	source             source
+	asker              asker // of a read from another node
+	payer              quota.Payer
 	began, deadline    machine.Instant
 	reply              func(*routerpb.Answer)
 	timeout            *machine.Deadline
+	// Its places in the router's queues, which it leaves when it is answered.
+	step    *quota.Place[func()]
+	reading *quota.Place[reading]
 
 	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
 	packed *shard.PackedCommit
@@ -114,12 +120,12 @@ func (j *job) grace() time.Duration {
 	return max(limits.OutcomeWait, limits.TimeForSize(j.GetRequest().SizeVT()))
 }
 
-func (r *Router) askShard(id uint32, request *pb.Request, reply func(*pb.Response)) {
+func (r *Router) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
 	if int(id) >= len(r.shards) {
 		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(r.shards)).Response())
 		return
 	}
-	r.askGroup(id, "", request, reply)
+	r.askGroup(id, actor, request, reply)
 }
 
 func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
@@ -137,6 +143,9 @@ func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.R
 func (r *Router) start(j *job, patience time.Duration) {
 	j.began = r.m.Now()
 	j.deadline = j.began.Add(patience)
+	if request := j.GetRequest(); request != nil {
+		j.payer = quota.PayerFor(j.Actor, request)
+	}
 	if j.source == client {
 		r.advance(j)
 	} else {
@@ -169,7 +178,7 @@ func (r *Router) expire(j *job) {
 		j.timeout = r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
 	case j.out:
 		r.refuse(j, errNoAnswer())
-	case j.isWrite() && j.source == nearNode:
+	case j.isWrite() && j.source != client:
 		r.decline(j, j.whyLate()) // The node that passed it on may have more time than it gave this one.
 	default:
 		r.respond(j, j.whyLate())
@@ -180,7 +189,7 @@ func (r *Router) expire(j *job) {
 // by load, even if it then also met a change of leader: without the queue it would have had time for that.
 func (j *job) whyLate() *pb.Response {
 	switch {
-	case j.queued && (j.fallback == nil || j.fallback.GetError().GetCode() == pb.Code_CODE_UNAVAILABLE):
+	case j.queued && j.isWrite() && (j.fallback == nil || j.fallback.GetError().GetCode() == pb.Code_CODE_UNAVAILABLE):
 		return errShed().Response()
 	case j.fallback != nil:
 		return j.fallback
@@ -223,5 +232,7 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	reply := j.reply
 	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
 	j.timeout.Cancel()
+	r.intake.waiting.Remove(j.step)
+	r.reads.waiting.Remove(j.reading)
 	reply(a)
 }

@@ -12,14 +12,14 @@ import (
 )
 
 // listLosses lists every shard's possible losses, by when their windows ended. A cursor is an index in that list.
-func (r *Router) listLosses(request *pb.Request, reply func(*pb.Response)) {
+func (r *Router) listLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q := request.GetListLosses()
 	first, err := strconv.ParseUint(cmp.Or(q.Cursor, "0"), 10, 64)
 	if err != nil {
 		reply(shard.BadCursor().Response())
 		return
 	}
-	r.gather(request, reply, func(responses []*pb.Response) {
+	r.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Loss
 		for _, response := range responses {
 			losses := response.GetListLosses().GetItems()

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
@@ -26,7 +27,26 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 		r.pause(j)
 		return
 	}
-	now, passed := r.m.Now(), func(a *routerpb.Answer) { r.passed(j, to, a) }
+	if j.GetRequest() == nil || j.isOrder() { // Only an admin can cause these.
+		r.ask(j, local, to)
+		return
+	}
+	r.line.Await(to, j.payer, call.By(min(j.deadline, r.m.Now().Add(hopPatience))), func(room bool) {
+		if room && !j.answered() {
+			r.ask(j, local, to)
+		} else {
+			r.inTurn(j, r.advance)
+		}
+	})
+}
+
+func (r *Router) ask(j *job, local *shard.Shard, to machine.Peer) {
+	now := r.m.Now()
+	passed := func(a *routerpb.Answer) {
+		// A write that took so long to reach a node that answers has queued on its way there.
+		j.queued = j.queued || a.GetLate() && r.m.Now().Sub(now) >= transit
+		r.passed(j, to, a)
+	}
 	deadline, grace := j.hopDeadline(now)
 	if j.out = j.changes(); j.out {
 		switch {
@@ -74,7 +94,7 @@ func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	case a == nil && !j.repeatable():
 		r.giveUp(j)
 	case a == nil:
-		r.advance(j)
+		r.inTurn(j, r.advance)
 	case a.Declined:
 		j.fallback, j.queued = a.Response, j.queued || a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED
 		r.declined(j, to)
@@ -86,7 +106,7 @@ func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 // declined finds a job another node. A copy here says who leads now, or will be the first to hear.
 func (r *Router) declined(j *job, by machine.Peer) {
 	if j.isOrder() || !j.changes() || r.shards[j.Group].Load() == nil {
-		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.advance(j) })
+		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.inTurn(j, r.advance) })
 	} else if leader, known := r.Directory.Resolve(r.leaders[j.Group]); known && leader != by {
 		r.advance(j)
 	} else {

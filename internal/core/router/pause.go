@@ -45,7 +45,7 @@ func (r *Router) endPause(group uint32, p *pause) {
 	if r.pauses[group] == p {
 		delete(r.pauses, group)
 		for _, j := range p.jobs {
-			r.advance(j)
+			r.inTurn(j, r.advance)
 		}
 	}
 }

@@ -73,6 +73,8 @@ func (r *Router) passFromBehind(j *job, s *shard.Shard) {
 func (r *Router) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
+	case answer == shard.Early && j.source == farRegion && j.confirmed == 0:
+		r.decline(j, response) // A busy follower is a moment behind, and the asker has done its waiting. It turns to the leader.
 	case answer == shard.Early:
 		r.considerEarly(j, s, response)
 	case answer == shard.Keyless:
@@ -132,7 +134,7 @@ func (r *Router) readAgain(j *job, refusal *pb.Response) {
 	now := r.m.Now()
 	j.fallback = refusal
 	j.hops++
-	r.deadlines.At(now.Add(max(now.Sub(j.began), retryPause)), func() { r.advance(j) })
+	r.deadlines.At(now.Add(max(now.Sub(j.began), retryPause)), func() { r.inTurn(j, r.advance) })
 }
 
 // soonConfirmed reports whether a shard is only waiting for a word that is on its way.

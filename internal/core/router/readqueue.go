@@ -16,68 +16,72 @@ const (
 	runTime        = time.Millisecond
 	// workerBytes is what a worker may hold: a run of small answers, the largest page, and both of them encoded.
 	workerBytes = 16 << 20
-	// A bulkyAnswer ends its worker's run, and its payer's next reads wait sendByteTime for each of its bytes. Nothing tells
-	// the router when an answer has left, so this is what keeps a payer from filling the queue to another node: 70 MB a second.
-	bulkyAnswer  = 64 << 10
-	sendByteTime = 15 * time.Nanosecond
+	// A bulkyAnswer ends its worker's run.
+	bulkyAnswer = 64 << 10
 )
 
-// readQueue is the reads that the loop has asked for: those of other nodes, and those that have waited for a token.
-// Few are made at a time. When a cut heals, 4,096 lists that wait for one token are all due, at 4 MiB each.
+// readQueue is the reads that the loop has asked for: those of other nodes, those that have waited for a token, and what
+// writes need to know. Few are made at a time. When a cut heals, 4,096 lists that wait for one token are all due, at 4 MiB each.
 type readQueue struct {
 	waiting quota.Queue[reading]
 	idle    int  // how many more workers may run
 	due     bool // startReads will run soon
-	paced   map[quota.Payer]*pacing
 	// lastWait is how much of its time the last run spent on anything but its reads.
 	lastWait time.Duration
 }
 
-// pacing is a payer whose bulky answers are on their way, and its reads that have come up meanwhile.
-type pacing struct {
-	bytes int // that have yet to be waited for
-	reads []reading
-}
-
 // reading is one look at a local replica for a job.
 type reading struct {
-	job      *job
-	payer    quota.Payer
-	shard    *shard.Shard
-	request  *pb.Request // or nil, to fetch only the tenant
-	tenant   string
-	response *pb.Response
-	answer   shard.Answer
-	size     int
-	took     time.Duration
+	job *job
+	// read runs off the loop, and returns the bytes of its answer. done follows on the loop, unless the job has been answered.
+	read func() int
+	done func()
+	size int
+	took time.Duration
 }
 
-func (read *reading) run() {
-	if read.request != nil {
-		read.response, read.answer = read.shard.Read(read.request)
-	} else if !read.shard.FetchTenant(read.tenant) {
-		read.response = read.shard.NotCaughtUp().Response()
-	}
-}
-
-// queueRead reads for a job off the loop, in its payer's turn.
+// queueRead makes a job's read.
 func (r *Router) queueRead(j *job, s *shard.Shard) {
-	read := reading{job: j, payer: quota.PayerFor(j.Actor, j.GetRequest()), shard: s}
-	if read.request = j.GetRequest(); read.request.GetDigest() != nil {
+	var (
+		request  = j.GetRequest()
+		response *pb.Response
+		answer   shard.Answer
+	)
+	read := reading{job: j, done: func() { r.consider(j, s, response, answer) }, read: func() int {
+		response, answer = s.Read(request)
+		return response.SizeVT()
+	}}
+	if request.GetDigest() != nil {
 		r.runReads([]reading{read}, func() {}) // Only an admin may ask for it, and it would keep a worker for minutes.
-		return
+	} else {
+		r.enqueue(read)
 	}
-	r.enqueue(read)
 }
 
-// fetchTenant has a worker bring a tenant into its shard's cache, in the payer's turn, and then takes the job's step again.
+// lookUp answers a question about a job off the loop.
+func (r *Router) lookUp(j *job, question func() bool, done func(yes bool)) {
+	var yes bool
+	r.enqueue(reading{job: j, done: func() { done(yes) }, read: func() int {
+		yes = question()
+		return 0
+	}})
+}
+
+// fetchTenant brings a tenant into its shard's cache, and then takes the job's step again.
 func (r *Router) fetchTenant(j *job, s *shard.Shard, tenant string) {
-	r.enqueue(reading{job: j, payer: quota.PayerFor(j.Actor, j.GetRequest()), shard: s, tenant: tenant})
+	r.lookUp(j, func() bool { return s.FetchTenant(tenant) }, func(fetched bool) {
+		if fetched {
+			r.advance(j)
+		} else {
+			r.later(j, s.NotCaughtUp())
+		}
+	})
 }
 
+// enqueue has a worker make a read, in its payer's turn.
 func (r *Router) enqueue(read reading) {
 	q := &r.reads
-	q.waiting.Push(read.payer, read)
+	read.job.reading = q.waiting.Push(read.job.payer, read)
 	if !q.due {
 		q.due = true
 		r.m.Soon(r.startReads)
@@ -102,38 +106,16 @@ func (r *Router) startReads() {
 func (r *Router) nextRun() (run []reading) {
 	for q := &r.reads; len(run) < readsPerWorker && !q.waiting.Empty(); {
 		read, _ := q.waiting.Pop(q.waiting.Next())
-		switch p := q.paced[read.payer]; {
-		case read.job.answered():
-		case p != nil:
-			p.reads = append(p.reads, read)
-		default:
-			run = append(run, read)
-		}
+		run = append(run, read)
 	}
 	return run
 }
 
-// pace holds back a payer's reads for as long as a bulky answer may take to send.
-func (r *Router) pace(payer quota.Payer, bytes int) {
-	q := &r.reads
-	if p := q.paced[payer]; p != nil {
-		p.bytes += bytes
-		return
-	}
-	p := &pacing{}
-	q.paced[payer] = p
-	r.m.After(time.Duration(bytes)*sendByteTime, func() {
-		if delete(q.paced, payer); p.bytes > 0 {
-			r.pace(payer, p.bytes)
-		}
-		r.putBack(p.reads)
-		r.startReads()
-	})
-}
-
 func (r *Router) putBack(reads []reading) {
 	for _, read := range slices.Backward(reads) {
-		r.reads.waiting.PushFront(read.payer, read)
+		if j := read.job; !j.answered() {
+			j.reading = r.reads.waiting.PushFront(j.payer, read)
+		}
 	}
 }
 
@@ -146,27 +128,17 @@ func (r *Router) runReads(run []reading, ended func()) {
 		began := r.m.Now()
 		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]
-			read.run()
-			read.size, read.took = read.response.SizeVT(), r.m.Now().Sub(began)
+			read.size = read.read()
+			read.took = r.m.Now().Sub(began)
 			began = began.Add(read.took)
 		}
 	}, func() {
-		if last := &run[made-1]; last.size >= bulkyAnswer {
-			r.pace(last.payer, last.size)
-		}
 		r.putBack(run[made:])
 		r.reads.lastWait = r.m.Now().Sub(handedOver)
 		for _, read := range run[:made] {
 			r.reads.lastWait -= read.took
-			r.Usage.Charge(read.payer, read.took)
-			switch {
-			case read.job.answered():
-			case read.request != nil:
-				r.consider(read.job, read.shard, read.response, read.answer)
-			case read.response != nil:
-				r.later(read.job, read.response.GetError())
-			default:
-				r.advance(read.job)
+			if r.Usage.Charge(read.job.payer, read.took); !read.job.answered() {
+				read.done()
 			}
 		}
 		ended()

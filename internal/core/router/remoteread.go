@@ -3,8 +3,8 @@ package router
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
@@ -19,20 +19,21 @@ const (
 	remotePatience = 500 * time.Millisecond
 	// remoteAttempts is enough to find the leader among three replicas after a follower has declined.
 	remoteAttempts = 4
-	// mostRemoteWeight bounds what a node has out on the link: 100,000 gets a second, at a round trip of 80 ms.
-	mostRemoteWeight = 8192
+	// mostRemoteWeight bounds what a node has out on the link. It is shared out as memory is, and one credential's three quarters
+	// are 100,000 gets a second, at a round trip of 80 ms.
+	mostRemoteWeight = 11_000
 	listWeight       = 8
 	// mostSeeking bounds the reads that wait for one group's floor.
 	mostSeeking = mostRemoteWeight
 )
 
 type remoteReads struct {
-	line *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	line *line
 	// floors is like Router.floors, for the other region's groups.
 	floors []uint64
 	// seeking has a key for each group whose floor a read is out for, and the reads that wait for that one.
 	seeking map[uint32][]*job
-	weight  int // of the reads that are out
+	out     *quota.Memory // the weight of the reads that are out
 	turn    int
 }
 
@@ -92,8 +93,8 @@ func (r *Router) soughtFloor(group uint32, a *routerpb.Answer) {
 
 // askRemote makes one attempt, if it may, and calls ended after that has been dealt with.
 func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
-	weight := remoteWeight(j.GetRequest())
-	if weight == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || r.remote.weight+weight > mostRemoteWeight {
+	weight := quota.Holding{Payer: j.payer, Bytes: remoteWeight(j.GetRequest())}
+	if weight.Bytes == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || !r.remote.out.Fits(weight) {
 		return false
 	}
 	// A replica that is not ready may hold an older term than this node has shown writes of.
@@ -102,7 +103,7 @@ func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer
 		return false
 	}
 	q := &routerpb.Question{
-		Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.Account().Term, PatienceMs: uint32(remotePatience.Milliseconds()),
+		Actor: j.Actor, Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.Account().Term, PatienceMs: uint32(remotePatience.Milliseconds()),
 	}
 	if j.source == client {
 		q.Floor = r.remote.floors[j.Group]
@@ -116,9 +117,9 @@ func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer
 	j.remoteReplica++
 	j.fallback = why
 	j.remoteHops++
-	r.remote.weight += weight
-	r.remote.line.Ask(to, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
-		r.remote.weight -= weight
+	r.remote.out.Charge(weight)
+	r.remote.line.AskInTurn(to, j.payer, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
+		r.remote.out.Release(weight)
 		r.passedRemote(j, latest, a)
 		ended(a)
 	})
@@ -153,12 +154,12 @@ func (r *Router) passedRemote(j *job, latest bool, a *routerpb.Answer) {
 }
 
 // serveRemoteRead answers a read that the other region has passed on.
-func (r *Router) serveRemoteRead(_ machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	if request := q.GetRequest(); remoteWeight(request) == 0 || q.Group != r.shardOf(request.Tenant()) {
 		answer(&routerpb.Answer{Declined: true})
 		return
 	}
-	r.start(&job{Question: q, source: farRegion, reply: answer}, min(patienceOf(q), remotePatience))
+	r.start(&job{Question: q, source: farRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(patienceOf(q), remotePatience))
 }
 
 // refuseRemoteRead returns nil if this replica has all that the asker may have shown and that can survive.

@@ -50,6 +50,9 @@ type Orders interface {
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }
 
+// line carries questions to other routers.
+type line = call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+
 // Router runs on the loop, but for Submit and Read.
 type Router struct {
 	Parts
@@ -63,7 +66,7 @@ type Router struct {
 	floors     []uint64                      // by shard: an index that covers all that was committed before this process started
 	early      map[uint32][]*parked          // reads that wait for an entry, by shard
 	pauses     map[uint32]*pause             // by group
-	line       *call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
+	line       *line
 	clocks     map[machine.Peer]*machine.PeerClock
 	delegates  map[machine.Peer]*delegate
 	deadlines  *machine.Deadlines
@@ -78,7 +81,6 @@ type Router struct {
 	intake       intake
 	reads        readQueue
 	passedMemory *quota.Memory // of the requests that other nodes have passed on
-	crossing     *quota.Memory // the bytes of the small writes that are on their way to the other region
 	tenantMemory shard.TenantMemory
 }
 
@@ -91,13 +93,15 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	}
 	passedBytes := max(parts.PassedBytes, leastPassedBytes)
 	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
-	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, paced: map[quota.Payer]*pacing{}}
-	r.crossing, r.tenantMemory.Bytes = quota.NewMemory(crossingBytes), parts.TenantCacheBytes
+	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes}
+	r.tenantMemory.Bytes = parts.TenantCacheBytes
 	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
 	r.delegates = map[machine.Peer]*delegate{}
 	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
 	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
 	r.remote = remoteReads{seeking: map[uint32][]*job{}, line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
+	r.remote.line.SendLargeAnswersBy(machine.TopicFarPage)
+	r.remote.out = quota.NewMemory(mostRemoteWeight)
 	machine.Every(m, advicePeriod, r.reviewAdvice)
 	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
 	return r

@@ -5,7 +5,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -20,11 +19,6 @@ const (
 	officePatience = 100 * time.Millisecond
 	// A planned move pauses its tenants until the target has the shard's whole backlog.
 	longestMoveBacklog = 10_000
-	// Small writes cross the link in the order in which they are sent, and expire within a second. So what a node has under way
-	// is shared out as its memory is: a tenant may have half of crossingBytes, which is 40 ms of a link of 200 Mbit/s.
-	crossingBytes = 2 << 20
-	// A write that has found no room there by crossingPatience is refused, since it might no longer cross in time.
-	crossingPatience = 350 * time.Millisecond
 )
 
 // write takes a write or a move to the shard's leader, and there decides where it goes.
@@ -87,49 +81,40 @@ func (r *Router) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 		r.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
-	case !linked || r.m.Now().Sub(j.began) >= fencePatience && j.hops > 0:
-		r.hesitate(j, r.errOwnerUnreachable(request), r.Lease.Standing().LinkUp)
+	case j.hops > 0 && r.Mirror.Silence(s.ID, j.entered()) >= mirror.RetryWait || !linked && !r.Lease.Standing().LinkUp:
+		r.refuse(j, r.errOwnerUnreachable(request))
+	case !linked:
+		r.later(j, r.errOwnerUnreachable(request))
 	default:
 		r.cross(j, s, epoch)
 	}
 }
 
-func errLinkShare() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_OVERLOADED, "this tenant and token have as much on its way to the other region as they may; wait a second and send less")
-}
-
-// cross sends a write over the link, if its payer has room there.
+// cross makes one attempt to send a write over the link.
 func (r *Router) cross(j *job, s *shard.Shard, epoch uint64) {
 	request := j.GetRequest()
-	held := quota.Holding{Payer: quota.PayerFor(j.Actor, request), Bytes: request.SizeVT()}
-	switch {
-	case held.Bytes > limits.SmallWriteBytes: // It has a connection of its own, and time for its size.
-		held.Bytes = 0
-	case r.crossing.Reserve(held):
-	case r.m.Now().Sub(j.began) < crossingPatience:
-		r.later(j, errLinkShare())
-		return
-	default:
-		r.refuse(j, errLinkShare())
-		return
+	w := mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
+	if extra := limits.TimeForSize(request.SizeVT()); extra > 0 {
+		w.Deadline = w.Deadline.Add(extra - limits.FarWriteWait)
 	}
 	j.out = true
-	r.Mirror.Forward(s.ID, mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Deadline: j.farDeadline()}, func(response *pb.Response) {
-		r.crossing.Release(held)
-		if j.out = false; response == nil {
+	r.Mirror.Forward(s.ID, w, func(o mirror.FarOutcome) {
+		switch j.out = false; {
+		case o.Response != nil:
+			r.respond(j, o.Response)
+		case o.Queued:
+			r.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", r.region.Other().Name()))
+		default:
 			r.later(j, r.errOwnerUnreachable(request))
-		} else {
-			r.respond(j, response)
 		}
 	})
 }
 
 // lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.
 func (r *Router) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
-	commit, repeat := j.GetRequest().GetCommit(), false
-	r.m.Compute(func() { repeat = s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func() {
+	commit := j.GetRequest().GetCommit()
+	r.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeat bool) {
 		switch _, now, cached := s.Owner(commit.Tenant); {
-		case j.answered():
 		case !cached || now != epoch || !s.Status().Leading:
 			r.advance(j)
 		case repeat:

@@ -26,6 +26,7 @@ var topicNames = [...]string{
 	machine.TopicRollCall:   "roll_call",
 	machine.TopicFarBody:    "far_body",
 	machine.TopicFarRead:    "far_read",
+	machine.TopicFarPage:    "far_page",
 	machine.TopicLeaseRaft:  "lease_raft",
 }
 

@@ -826,6 +826,7 @@ type FarBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Request       *homeportv1.Request    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Actor         string                 `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +873,13 @@ func (x *FarBody) GetRequest() *homeportv1.Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *FarBody) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 type FarBodyReceipt struct {
@@ -921,7 +929,9 @@ func (x *FarBodyReceipt) GetStored() bool {
 type FarAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the receiver did nothing and the sender should look for the owner again.
-	Response      *homeportv1.Response `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Response *homeportv1.Response `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	// It did nothing because the write waited behind others until it expired.
+	Queued        bool `protobuf:"varint,2,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +971,13 @@ func (x *FarAnswer) GetResponse() *homeportv1.Response {
 		return x.Response
 	}
 	return nil
+}
+
+func (x *FarAnswer) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 // SeedQuestion comes from a shard that is being re-seeded. It hands over salvage, or asks for a piece.
@@ -1158,14 +1175,16 @@ const file_internal_core_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x04life\x18\x04 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06expiry\x18\x05 \x01(\x03R\x06expiry\x12\x12\n" +
 	"\x04body\x18\n" +
-	" \x01(\x06R\x04body\"I\n" +
+	" \x01(\x06R\x04body\"_\n" +
 	"\aFarBody\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
-	"\arequest\x18\x02 \x01(\v2\x14.homeport.v1.RequestR\arequest\"(\n" +
+	"\arequest\x18\x02 \x01(\v2\x14.homeport.v1.RequestR\arequest\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\"(\n" +
 	"\x0eFarBodyReceipt\x12\x16\n" +
-	"\x06stored\x18\x01 \x01(\bR\x06stored\">\n" +
+	"\x06stored\x18\x01 \x01(\bR\x06stored\"V\n" +
 	"\tFarAnswer\x121\n" +
-	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\"\x87\x01\n" +
+	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x16\n" +
+	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x87\x01\n" +
 	"\fSeedQuestion\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
