@@ -42,9 +42,7 @@ func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
 			p.job = nil // wake drops it; a search here would make a crowd's waits cost its square
-			if !j.answered() && !r.passRemote(j, j.fallback) {
-				r.expire(j)
-			}
+			r.inTurn(j, r.stopWaiting)
 		}
 		for len(r.early[s.ID]) > 0 && r.early[s.ID][0].job == nil {
 			r.early[s.ID] = r.early[s.ID][1:]
@@ -52,6 +50,12 @@ func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
 	})
 	if !s.Awaits(p.awaited) { // it arrived while the read was off the loop
 		r.wake(s)
+	}
+}
+
+func (r *Router) stopWaiting(j *job) {
+	if !r.passRemote(j, j.fallback) {
+		r.expire(j)
 	}
 }
 
