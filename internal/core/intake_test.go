@@ -1,0 +1,30 @@
+package core_test
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The loop takes callers' events in the order in which they came. Only the router's intake lets a later caller pass a flood.
+func TestARequestDoesNotWaitBehindAnotherCallersFlood(t *testing.T) {
+	c := newCluster(t)
+	n := c.next(east)
+	routes := func(count int) (requests []*pb.Request) {
+		for range count {
+			requests = append(requests, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}})
+		}
+		return requests
+	}
+	const batches = 8
+	answered, ahead := 0, -1
+	for range batches {
+		n.core.Submit("flood", routes(limits.BatchRequests), func(*pb.Response) { answered++ })
+	}
+	n.core.Submit("bystander", routes(1), func(*pb.Response) { ahead = answered })
+	c.eventually("every request is answered", func() bool { return ahead >= 0 && answered == batches*limits.BatchRequests })
+	if t.Logf("%d of the flood's %d requests went first", ahead, answered); ahead > limits.BatchRequests {
+		t.Error("the bystander waited for more than one batch of the flood")
+	}
+}
