@@ -6,6 +6,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 
 ## The protocol
 
+- [Why Raft for each shard](why-raft-for-each-shard.md): consensus inside a region and none across the link, in many small groups
+- [Why a witness with no disk](why-a-witness-with-no-disk.md): a third site that only breaks ties, and why forgetting is its safest state
 - [Mirroring a log](log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge
 - [Lag as a proof](lag-as-a-proof.md): one bound in place of five corrections, and what to say when nothing is known
 - [Leases and fencing tokens](leases-and-fencing.md): why an epoch alone cannot stop a stale region
@@ -103,6 +105,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Reads between rivals](reads-between-rivals.md): when one region may answer for the other
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
+- [Taking things out](taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [An outside audit](an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [A fair PostgreSQL](postgresql-peer.md): how the system that we compare with is set up

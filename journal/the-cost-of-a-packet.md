@@ -27,8 +27,8 @@ That is 9% of the CPU, and nothing of the latency. Frames alone are not the gain
 that a proxy in front of the Go client must pass TCP as it is.
 
 **A clock without a system call.** [Earlier](waking-up.md) it was under 2% of a profile, and was left. Now it was 10% of a leader's. Go's own clock
-stops during a suspension, which a lease cannot allow, but a suspension also moves the calendar away from it. [clock.go](../internal/system/clock/clock.go) has
-the argument, and the one case that it leaves. Its gain was not measured apart, and the whole did not visibly fall by what the profile promised.
+stops during a suspension, which a lease cannot allow, but a suspension also moves the calendar away from it. `clock.go` in `3921153` has
+the argument, and the one case that it leaves. Its gain was not measured apart, and the whole did not visibly fall by what the profile promised. (It was later [taken out](taking-things-out.md).)
 
 **Rounds of 2 ms on a busy leader.** Rounds used to lengthen only as a node slowed down. These machines were fast, and spent that on a round every millisecond:
 the leader received 4,800 packets a second, for some 3,100 writes.
