@@ -90,6 +90,6 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: api.GuardPeers(listener, process.HandshakeWait), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
+		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
 	})
 }

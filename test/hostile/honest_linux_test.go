@@ -161,11 +161,12 @@ func (f fleet) strangersBesideClients() {
 	}
 	f.together(len(conns), ping)
 	preface, headers := calls(0, "", "", 0, nil), endlessHeadersFromStrangers()
-	for range 500 {
-		f.attackers.Go(func() { f.hold(f.targets[0].GRPC, preface) })
-		f.attackers.Go(func() { f.hold(f.targets[0].HTTP, headers) })
-	}
-	for f.evictions() < before+500 && f.ctx.Err() == nil {
+	// More come for as long as the node has room for them, so that it must close some connections.
+	for strangers := 500; f.evictions() < before+500 && f.ctx.Err() == nil; strangers = 10 {
+		for range strangers {
+			f.attackers.Go(func() { f.hold(f.targets[0].GRPC, preface) })
+			f.attackers.Go(func() { f.hold(f.targets[0].HTTP, headers) })
+		}
 		time.Sleep(pause)
 	}
 	f.together(len(conns), ping)

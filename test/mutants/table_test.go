@@ -38,6 +38,11 @@ var mutants = []mutant{
 		catcher{"internal/node/api", "TestAHandshakeIsMadeInAStrangersTurn"},
 	},
 	{
+		"count the node's own delay against a stranger",
+		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", " && c.allowance.Load() != strangerAllowance", ""}},
+		catcher{"internal/node/api", "TestNoStrangerIsClosedForTimeThatTheNodeTook"},
+	},
+	{
 		"serve a pipelined request without a turn",
 		[]edit{{"../node/api/connection_http.go", "if !c.raw.resume() {", "if false {"}},
 		catcher{"internal/node/api", "TestNoRouteAvoidsTheGate"},

@@ -40,6 +40,7 @@ func (s *Server) now() machine.Instant { return machine.Instant(time.Since(s.sta
 
 // authenticate returns the token in an Authorization header, and whose it is.
 func (s *Server) authenticate(ctx context.Context, from *connection, authorization string) (auth.Hash, *pb.Credential, *pb.Error) {
+	defer from.hadItsChance()
 	token, refusal := auth.Bearer(authorization)
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)

@@ -5,10 +5,12 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewell.dev/homeport/internal/core/quota"
-	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 )
 
@@ -19,6 +21,7 @@ import (
 // ours ever hears of it. Code that is about to wait for anything else calls pause.
 type connection struct {
 	net.Conn
+	socket syscall.RawConn
 	table  *connections
 	number uint64 // rises with each connection
 	turn   *gate.Turn
@@ -27,6 +30,11 @@ type connection struct {
 	handled atomic.Bool
 	wasRead bool // belongs to whoever reads
 
+	// These matter only while it is a stranger's: see stalling.
+	reading, writing atomic.Bool
+	allowance        atomic.Int64
+	stalls           int // belongs to the lobby
+
 	mu      sync.Mutex
 	owner   *owner // nil once it is closed
 	held    int    // bytes of memory
@@ -34,20 +42,48 @@ type connection struct {
 	// privilege is the owner whose one large message at a time is this connection's, if any. See receive.
 	privilege *owner
 	credit    time.Duration
-	// A small stranger is not closed before sparedUntil, nor while it waits for one of its first turns.
-	sparedUntil machine.Instant
-	turns       int
-	waiting     bool
 }
 
-// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood.
+// strangerAllowance is more bytes than any caller sends before its token, with its handshake. A read takes leastRead of it.
+const (
+	strangerAllowance = 48 << 10
+	leastRead         = 2 << 10
+)
+
+// stalling reports whether it is the caller's own doing that the connection is still a stranger's: it has had its chance to show a
+// token, or the node is waiting for it. Bytes stay in the kernel until reading is cleared, so a goroutine that runs late is no stall.
+func (c *connection) stalling() bool {
+	switch {
+	case c.allowance.Load() < 0:
+		return true
+	case c.writing.Load():
+		return wouldWait(c.socket, unix.POLLOUT)
+	default:
+		return c.reading.Load() && wouldWait(c.socket, unix.POLLIN) && c.reading.Load()
+	}
+}
+
+// hadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
+func (c *connection) hadItsChance() { c.allowance.Store(-1) }
+
+// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood. Strangers that
+// have had their chance share their address's, so that however many they are, they go after those that have yet to be heard.
 func (c *connection) payer() (gate.Kind, quota.Payer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owner == nil {
+	switch {
+	case c.owner == nil:
 		return gate.Stranger, quota.Payer{}
+	case c.owner.pool.kind == gate.Stranger && c.allowance.Load() < 0:
+		return gate.Stranger, c.owner.payer
+	default:
+		return c.owner.pool.kind, c.owner.payer.Part(c.number)
 	}
-	return c.owner.pool.kind, c.owner.payer.Part(c.number)
+}
+
+func (c *connection) isStranger() bool {
+	kind, _ := c.payer()
+	return kind == gate.Stranger
 }
 
 // pause ends the connection's turn, if it has one.
@@ -58,20 +94,18 @@ func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurn(c.closed
 
 // resume waits for the connection's next turn, unless it has one. It reports false if the connection closes.
 func (c *connection) resume() bool {
-	kind, payer := c.payer()
-	if kind == gate.Stranger {
-		defer c.spareWhileWaiting()()
-	}
-	if c.turn.Begin(kind, payer); c.isClosed() {
+	if c.turn.Begin(c.payer()); c.isClosed() {
 		c.pause()
 		return false
 	}
 	return true
 }
 
-func (c *connection) isClosed() bool {
+func (c *connection) isClosed() bool { return isClosed(c.closed) }
+
+func isClosed(signal <-chan struct{}) bool {
 	select {
-	case <-c.closed:
+	case <-signal:
 		return true
 	default:
 		return false
@@ -82,8 +116,13 @@ func (c *connection) Read(p []byte) (int, error) {
 	if c.handled.Load() {
 		return c.Conn.Read(p)
 	}
-	c.pause()
+	if c.pause(); c.isStranger() {
+		c.reading.Store(true)
+		awaitBytes(c.socket)
+		c.reading.Store(false)
+	}
 	n, err := c.Conn.Read(p)
+	c.allowance.Add(-int64(max(n, leastRead)))
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {
 		if c.wasRead = true; !c.resume() {
@@ -97,7 +136,9 @@ func (c *connection) Read(p []byte) (int, error) {
 const sendByteTime = time.Nanosecond
 
 func (c *connection) Write(p []byte) (int, error) {
+	c.writing.Store(true)
 	n, err := c.Conn.Write(p)
+	c.writing.Store(false)
 	_, payer := c.payer()
 	c.table.usage.Charge(payer, time.Duration(n)*sendByteTime)
 	return n, err
@@ -130,7 +171,7 @@ func (c *connection) change(held, inbound int) {
 	over := o.pool.held.Add(int64(held)) > o.pool.limit
 	c.mu.Unlock()
 	if over && held > 0 {
-		c.table.evict(o.pool, o.pool.limit)
+		c.table.evict(o.pool)
 	}
 }
 

@@ -67,6 +67,7 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 // Write gives up the turn, since the caller may not be reading. A handler then waits for another, so one that writes
 // in many pieces takes many turns.
 func (c *httpConnection) Write(p []byte) (int, error) {
+	c.raw.hadItsChance()
 	c.raw.pause()
 	n, err := c.Conn.Write(p)
 	if c.raw.handled.Load() {
@@ -77,6 +78,7 @@ func (c *httpConnection) Write(p []byte) (int, error) {
 
 // CloseWrite is what net/http calls before it sleeps for half a second, on a connection whose request it will not read.
 func (c *httpConnection) CloseWrite() error {
+	c.raw.hadItsChance()
 	c.raw.pause()
 	return nil
 }
@@ -119,6 +121,7 @@ type countedBody struct {
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	c := b.of.raw
+	c.hadItsChance()
 	c.pause()
 	defer c.resume()
 	n, err := c.receive(b.ReadCloser, p, 0)

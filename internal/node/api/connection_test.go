@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/frames"
-	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -75,8 +73,7 @@ func (r remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(r.ad
 // opener returns a table of 8 MiB, and a function that adds a connection to it: a stranger's if the credential is empty.
 func opener() (*connections, func(address, credential string, held int) *connection) {
 	usage := &quota.Usage{}
-	var now atomic.Int64 // A whole grace passes between any two readings.
-	table := newConnections(gate.New(usage, 1, 1), usage, func() machine.Instant { return machine.Instant(now.Add(int64(longestAccept))) }, 8<<20)
+	table := newConnections(gate.New(usage, 1, 1), usage, 8<<20)
 	return table, func(address, credential string, held int) *connection {
 		near, _ := net.Pipe()
 		c := table.open(remote{near, address})
@@ -100,10 +97,15 @@ func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
 }
 
 func TestStrangersCrowdOutOnlyStrangersFromTheirOwnAddress(t *testing.T) {
-	_, open := opener()
+	table, open := opener()
 	application, slowOperator, firstOfMany := open("192.0.2.2", "shop", 7<<20), open("192.0.2.1", "", 0), open("192.0.2.2", "", 0)
-	for range 1000 {
-		open("192.0.2.2", "", 0)
+	slowOperator.hadItsChance()
+	firstOfMany.hadItsChance()
+	for range longStall - 1 {
+		for range 10 {
+			open("192.0.2.2", "", 0).hadItsChance()
+		}
+		table.evictStalled(1000, 1000)
 	}
 	if application.isClosed() || slowOperator.isClosed() || !firstOfMany.isClosed() {
 		t.Errorf("closed: the application's %v, the operator's %v, the flood's first %v", application.isClosed(), slowOperator.isClosed(), firstOfMany.isClosed())

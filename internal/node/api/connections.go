@@ -6,11 +6,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/limits"
-	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 )
 
@@ -21,17 +19,15 @@ import (
 // connection keeps count of what it makes them hold, and when a pool is full, the owner that holds most of it loses
 // connections. To refuse new ones instead would let whoever came first lock the operator out.
 type connections struct {
-	gate          *gate.Gate
-	usage         *quota.Usage
-	now           func() machine.Instant
-	longestAccept time.Duration // see grace
+	gate  *gate.Gate
+	usage *quota.Usage
+	lobby *lobby
 	// Strangers have a pool of their own, so they can displace only strangers.
 	known, strangers pool
 	evicted          atomic.Uint64
 
-	mu      sync.Mutex
-	opened  uint64
-	roomyAt machine.Instant // when a newcomer last found the strangers' pool under half full
+	mu     sync.Mutex
+	opened uint64
 }
 
 type pool struct {
@@ -57,95 +53,33 @@ type owner struct {
 // connectionBytes is what a quiet connection holds in any of the protocols: its buffers, its goroutines and TLS.
 const connectionBytes = 44 << 10
 
-// The strangers' pool is one part in strangersPart of the other.
-const strangersPart = 4
+// The strangers' pool is a quarter of the other, but not under strangersBytes unless the other is. The more strangers it holds, the
+// longer each can be given to answer while a flood of them waits in the lobby.
+const strangersBytes = 64 << 20
 
-func newConnections(g *gate.Gate, usage *quota.Usage, now func() machine.Instant, limit int) *connections {
+func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
 	limit = min(limit, limits.ClientConnections*connectionBytes) // Each takes a file descriptor too.
-	return &connections{
-		gate: g, usage: usage, now: now, longestAccept: longestAccept,
+	t := &connections{
+		gate: g, usage: usage,
 		known:     pool{kind: gate.Serving, limit: int64(limit), owners: map[string]*owner{}},
-		strangers: pool{kind: gate.Stranger, limit: int64(limit) / strangersPart, owners: map[string]*owner{}},
+		strangers: pool{kind: gate.Stranger, limit: int64(max(limit/4, min(limit, strangersBytes))), owners: map[string]*owner{}},
 	}
-}
-
-// An operator's new connection is a stranger's too, until its headers have come, and a flood of strangers can fill their
-// pool in less than a round trip. So a stranger that has stayed small is not closed until it has had a grace, besides the time
-// that it waits for its first graceTurns. Meanwhile the newcomers wait in the kernel.
-//
-// The operator's may be the last of the kernel's queue, so the grace is only as long as lets all of that in within
-// longestAccept: a third of a second on a node of 512 MiB, and 2.5 s on one of 4 GiB. A caller who is further away
-// than that is protected by its address instead: see evict.
-const (
-	kernelQueue   = 4096
-	longestAccept = 4 * time.Second
-	graceTurns    = 8
-)
-
-func (t *connections) grace() time.Duration {
-	return t.longestAccept * time.Duration(t.strangers.limit*7/8/connectionBytes) / kernelQueue
-}
-
-// sparedUntil returns the end of a newcomer's grace. The lock is held.
-//
-// An application that opens a pool of connections fills the strangers' for a moment too, and with all their handshakes to make it
-// may answer late. So the grace is short only once the pool has been full for half of longestAccept. Until then newcomers wait.
-func (t *connections) sparedUntil() machine.Instant {
-	now := t.now()
-	if t.strangers.held.Load() < t.strangers.limit/2 {
-		t.roomyAt = now
-	}
-	return max(now.Add(t.grace()), t.roomyAt.Add(t.longestAccept/2))
-}
-
-type listener struct {
-	net.Listener
-	table *connections
-}
-
-// listen puts a listener's connections behind the gate.
-func (t *connections) listen(l net.Listener) net.Listener { return listener{l, t} }
-
-func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	t := l.table
-	// The last eighth is for the headers of those who are let in.
-	for full := t.strangers.limit * 7 / 8; t.strangers.held.Load() > full && !t.evict(&t.strangers, full); {
-		time.Sleep(memoryPoll)
-	}
-	return t.open(accepted), nil
+	t.lobby = newLobby(t)
+	return t
 }
 
 func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, table: t, closed: make(chan struct{})}
+	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, closed: make(chan struct{})}
 	c.turn = c.newTurn()
-	address, _, _ := net.SplitHostPort(accepted.RemoteAddr().String())
+	c.allowance.Store(strangerAllowance)
+	boundUnsent(c.socket)
 	t.mu.Lock()
 	t.opened++
-	c.number, c.sparedUntil = t.opened, t.sparedUntil()
-	t.transfer(c, t.strangers.ownerNamed(address))
+	c.number = t.opened
+	t.transfer(c, t.strangers.ownerNamed(addressOf(accepted)))
 	t.mu.Unlock()
 	c.hold(connectionBytes)
 	return c
-}
-
-// spareWhileWaiting is called before a stranger waits for a turn, and its result afterwards.
-func (c *connection) spareWhileWaiting() (done func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.turns++; c.turns > graceTurns {
-		return func() {}
-	}
-	c.waiting = true
-	began := c.table.now()
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.waiting, c.sparedUntil = false, c.sparedUntil.Add(c.table.now().Sub(began))
-	}
 }
 
 // usedBy gives the connection to a credential, and reports whether it was another's.
@@ -163,7 +97,7 @@ func (c *connection) usedBy(credential string) (changed bool) {
 	}
 	t.mu.Unlock()
 	if to.held.Load() > to.limit {
-		t.evict(to, to.limit)
+		t.evict(to)
 	}
 	return true
 }
@@ -205,20 +139,19 @@ func (t *connections) transfer(c *connection, to *owner) {
 	to.connections[c] = struct{}{}
 }
 
-// evict closes connections if a pool holds more than so much, and reports whether it closed any. It frees an eighth
-// more, so that it need not soon look at them all again. Each time it picks the owner that holds most, and of that
-// owner's connections the largest, and then the oldest.
-func (t *connections) evict(p *pool, most int64) bool {
+// evict closes connections if a pool holds more than its limit. It frees an eighth more, so that it need not soon look at them
+// all again. Each time it picks the owner that holds most, and of that owner's connections the largest, and then the oldest.
+// A small stranger may be an honest caller whose token is about to be read, so only the lobby closes those.
+func (t *connections) evict(p *pool) {
 	var doomed []*connection
 	t.mu.Lock()
 	// What is held is read once, before the connections are weighed. A flood goes on growing meanwhile, and to
 	// make room for that as well would go through the whole list, down to the operator's connection.
-	if held := p.held.Load(); held > most {
-		for owners, onlyLarge := t.weigh(p), false; len(owners) > 0 && held > most-most/8; {
+	if held := p.held.Load(); held > p.limit {
+		for owners := t.weigh(p); len(owners) > 0 && held > p.limit-p.limit/8; {
 			o := slices.MaxFunc(owners, func(a, b *weighedOwner) int { return cmp.Compare(a.held, b.held) })
-			if len(o.connections) == 0 || onlyLarge && sizeOf(o.connections[0].bytes) == 0 {
-				// The rest of its connections are spared, and the small ones of those who hold less must not go in their place.
-				owners, onlyLarge = slices.DeleteFunc(owners, func(other *weighedOwner) bool { return other == o }), true
+			if len(o.connections) == 0 || p == &t.strangers && sizeOf(o.connections[0].bytes) == 0 {
+				owners = slices.DeleteFunc(owners, func(other *weighedOwner) bool { return other == o })
 				continue
 			}
 			worst := o.connections[0]
@@ -232,7 +165,6 @@ func (t *connections) evict(p *pool, most int64) bool {
 	for _, c := range doomed {
 		_ = c.Close() // It fails only if its server has closed it meanwhile.
 	}
-	return len(doomed) > 0
 }
 
 type weighedOwner struct {
@@ -252,15 +184,11 @@ func sizeOf(bytes int) int {
 }
 
 func (t *connections) weigh(p *pool) (owners []*weighedOwner) {
-	now := t.now()
 	for _, o := range p.owners {
 		w := &weighedOwner{}
 		for c := range o.connections {
 			c.mu.Lock()
-			spared := p == &t.strangers && sizeOf(c.held) == 0 && (c.waiting || now < c.sparedUntil)
-			if w.held += c.held; !spared {
-				w.connections = append(w.connections, weighed{c, c.held})
-			}
+			w.held, w.connections = w.held+c.held, append(w.connections, weighed{c, c.held})
 			c.mu.Unlock()
 		}
 		slices.SortFunc(w.connections, func(a, b weighed) int {

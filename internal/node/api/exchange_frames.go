@@ -66,6 +66,10 @@ func (f *frameWire) hello(s *Server) (token any, _ error) {
 	}
 	f.consumed(len(header))
 	if scheme, shown, _ := strings.Cut(string(header), " "); scheme == frames.Gateway {
+		if s.config.Upstream != nil {
+			// Each of a batch's thousands of tokens would be a question for a node, which no stranger may ask in one turn.
+			return nil, validate.Invalid("this is a gateway, and another gateway must connect to the nodes")
+		}
 		f.shared = newSharedStream(f.raw)
 		if shown != "" {
 			_, _ = f.shared.identify(s.stopped, s, shown) // If it has been revoked, the stream starts as a stranger's.

@@ -47,6 +47,7 @@ func newSharedStream(from *connection) *sharedStream {
 func (shared *sharedStream) proven() bool { return shared.holder.Load() != stranger }
 
 func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
+	defer shared.from.hadItsChance()
 	_, caller, refusal := s.identify(ctx, token)
 	if refusal == nil && len(shared.shown) < 2 && !slices.Contains(shared.shown, caller.Name) {
 		shared.shown = append(shared.shown, caller.Name)

@@ -42,6 +42,12 @@ func (s *Server) metricsHandler() http.HandlerFunc {
 		if authorization := r.Header.Get("Authorization"); authorization != "" {
 			_, _, _ = s.authenticate(r.Context(), from, authorization)
 		}
+		if from.isStranger() { // A page takes milliseconds, so those who may yet show a token go first.
+			from.hadItsChance()
+			if from.pause(); !from.resume() {
+				return
+			}
+		}
 		families, err := s.config.Registry.Gather()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)

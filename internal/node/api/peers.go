@@ -2,26 +2,20 @@ package api
 
 import (
 	"net"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/node/api/gate"
-	"tidewell.dev/homeport/internal/system/clock"
 )
 
 // onlyStrangers returns a gate of one slot and a pool of so many bytes, for a port on which nobody shows a token.
 func onlyStrangers(poolBytes int) *connections {
 	usage := &quota.Usage{}
-	return newConnections(gate.New(usage, 1, 1), usage, clock.Now, strangersPart*poolBytes)
+	return newConnections(gate.New(usage, 1, 1), usage, poolBytes)
 }
 
-// GuardPeers treats whoever dials the peers' port as any other stranger, until it has shown its certificate. A peer waits
-// so long for its handshake. The port has a gate of its own, since no flood on the other ports may keep a peer out.
-func GuardPeers(listener net.Listener, patience time.Duration) net.Listener {
-	t := onlyStrangers(32 << 20)
-	t.longestAccept = patience * 2 / 3
-	return t.listen(listener)
-}
+// GuardPeers treats whoever dials the peers' port as any other stranger, until it has shown its certificate.
+// The port has a gate of its own, since no flood on the other ports may keep a peer out.
+func GuardPeers(listener net.Listener) net.Listener { return onlyStrangers(32 << 20).listen(listener) }
 
 // Socket implements process.Stranger, as does Release.
 func (c *connection) Socket() net.Conn { return c.Conn }

@@ -18,7 +18,7 @@ func startPeer(t *testing.T, name string) *process.Process {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	p := must(process.Start(process.Config{
 		Name: name, Peer: machine.Peer{Site: machine.East, Address: listener.Addr().String()},
-		Listener: GuardPeers(listener, process.HandshakeWait), Log: slog.New(slog.DiscardHandler),
+		Listener: GuardPeers(listener), Log: slog.New(slog.DiscardHandler),
 	}))
 	t.Cleanup(func() { p.Close(func() {}) })
 	return p

@@ -73,7 +73,7 @@ type Config struct {
 	// AdminToken is the bootstrap admin's bearer token.
 	AdminToken string
 	// MemoryBytes is what callers' requests and answers may hold in all. Their connections may hold as much
-	// again or a little more, and those of strangers a quarter of that.
+	// again or a little more, and so may those of strangers, up to 64 MiB or a quarter of that.
 	MemoryBytes int
 	// TLS secures both protocols. Nil means plain text.
 	TLS *tls.Config
@@ -132,7 +132,7 @@ func New(config Config) *Server {
 	if config.Upstream != nil {
 		s.gate = gate.Wide(usage, processors)
 	}
-	s.connections = newConnections(s.gate, usage, s.now, config.MemoryBytes+max(0, config.MemoryBytes-smallMemoryBytes)/2)
+	s.connections = newConnections(s.gate, usage, config.MemoryBytes+max(0, config.MemoryBytes-smallMemoryBytes)/2)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.crowd.processors = processors

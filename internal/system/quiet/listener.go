@@ -20,7 +20,7 @@ func (l Listener) Accept() (net.Conn, error) {
 }
 
 type conn struct {
-	net.Conn
+	*net.TCPConn
 	stream *Stream
 	yield  func()
 }

@@ -1,0 +1,249 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/limits"
+)
+
+// lobby holds the connections that have been accepted while the strangers' pool is busy, and decides when a stranger must make room for one.
+//
+// An honest connection is a stranger's until its token has been read, and it may come from the same address as a flood. All that sets
+// it apart is that it does not keep the node waiting. So a stranger is judged only by its stalls: the checks at which the kernel
+// said that the next move was the caller's. No clock is read. However long the node takes to read what a stranger has sent, because
+// it is busy, starved of processors or frozen, none of that time counts against the stranger.
+//
+// A connection in the lobby has no goroutine and no buffer, so thousands can wait. It enters the pool only once it has sent
+// something, and addresses take turns.
+type lobby struct {
+	table *connections
+	most  int
+
+	mu       sync.Mutex
+	waiting  []*newcomer // in the order of their arrival
+	checking bool        // a goroutine checks every checkPeriod, until nobody waits
+}
+
+type newcomer struct {
+	net.Conn
+	address  string
+	listener *listener
+	spoke    bool // or hung up
+	stalls   int
+}
+
+// These are counted in checks.
+const (
+	checkPeriod = 20 * time.Millisecond
+	// A stranger that has stalled for longStall makes room for any newcomer. Others are closed only as fast as empties
+	// the lobby within longStall, and none before shortStall.
+	longStall  = int(2 * time.Second / checkPeriod)
+	shortStall = longStall / 8
+	// A newcomer may be silent for as long as a server would wait for its headers.
+	longestSilence = int(limits.HeaderTime / checkPeriod)
+)
+
+// newLobby lets newcomers have a quarter of the process's file descriptors. Any more of them wait in the kernel.
+func newLobby(table *connections) *lobby {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	return &lobby{table: table, most: int(min(files.Cur/4, limits.ClientConnections))}
+}
+
+type listener struct {
+	net.Listener
+	admitted chan net.Conn
+	failed   chan error
+	closed   chan struct{}
+	close    func()
+}
+
+// listen puts a listener's connections behind the gate.
+func (t *connections) listen(inner net.Listener) net.Listener {
+	l := &listener{Listener: inner, admitted: make(chan net.Conn), failed: make(chan error), closed: make(chan struct{})}
+	l.close = sync.OnceFunc(func() { close(l.closed) })
+	go func() {
+		for !isClosed(l.closed) {
+			if accepted, err := inner.Accept(); err == nil {
+				t.lobby.arrive(&newcomer{Conn: accepted, address: addressOf(accepted), listener: l})
+			} else if l.fail(err); errors.Is(err, net.ErrClosed) {
+				l.close()
+			}
+		}
+	}()
+	return l
+}
+
+func (l *listener) fail(err error) {
+	select {
+	case l.failed <- err:
+	case <-l.closed:
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.admitted:
+		return c, nil
+	case err := <-l.failed:
+		return nil, err
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.close()
+	return l.Listener.Close()
+}
+
+// arrive lets a newcomer straight into a pool that is nearly empty. Otherwise it waits for as long as the lobby is full.
+func (l *lobby) arrive(n *newcomer) {
+	if pool := &l.table.strangers; pool.held.Load() < pool.limit/4 {
+		l.admit(n)
+		return
+	}
+	for !l.join(n) {
+		time.Sleep(checkPeriod)
+	}
+}
+
+func (l *lobby) join(n *newcomer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) >= l.most {
+		return false
+	}
+	if l.waiting = append(l.waiting, n); !l.checking {
+		l.checking = true
+		go func() {
+			for l.check() {
+				time.Sleep(checkPeriod)
+			}
+		}()
+	}
+	return true
+}
+
+func (l *lobby) admit(n *newcomer) {
+	c := l.table.open(n.Conn)
+	select {
+	case n.listener.admitted <- c:
+	case <-n.listener.closed:
+		_ = c.Close()
+	}
+}
+
+// check lets in those for whom there is room or can be, and reports whether anybody still waits.
+func (l *lobby) check() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ready, left := l.listenTo(l.waiting)
+	// The last eighth of the pool is for the headers of those who are let in.
+	room := func() int {
+		return max(0, int(l.table.strangers.limit*7/8-l.table.strangers.held.Load())/connectionBytes)
+	}
+	free := room()
+	l.table.evictStalled(len(ready)-free, (len(ready)+longStall-1)/longStall-free)
+	for _, n := range ready[:min(len(ready), room())] {
+		l.admit(n)
+		left[n] = true
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(n *newcomer) bool { return left[n] })
+	l.checking = len(l.waiting) > 0
+	return l.checking
+}
+
+// listenTo returns the newcomers that have spoken, in the order in which they may enter. It closes those that have been silent for too long.
+func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*newcomer]bool) {
+	patience := longestSilence
+	if len(waiting) >= l.most {
+		patience = longStall
+	}
+	closed = map[*newcomer]bool{}
+	places, ahead := map[*newcomer]int{}, map[string]int{}
+	for _, n := range waiting {
+		if !n.spoke {
+			n.spoke = !wouldWait(socketOf(n.Conn), unix.POLLIN)
+			n.stalls++
+		}
+		switch {
+		case isClosed(n.listener.closed) || !n.spoke && n.stalls > patience:
+			_ = n.Close()
+			closed[n] = true
+		case n.spoke:
+			ready, places[n] = append(ready, n), ahead[n.address]
+			ahead[n.address]++
+		}
+	}
+	slices.SortStableFunc(ready, func(a, b *newcomer) int { return cmp.Compare(places[a], places[b]) })
+	return ready, closed
+}
+
+// evictStalled counts a stall against each stranger that keeps the node waiting, and then closes the worst of them: up to needed
+// of those that have stalled for long, or up to urgent of those that have stalled for a shorter time.
+//
+// Half of the pool may stall in peace. If the rest is full too, then the node is what the newcomers wait for, and it would not help them
+// to close the few callers who are slow.
+func (t *connections) evictStalled(needed, urgent int) {
+	t.mu.Lock()
+	owners := t.weigh(&t.strangers)
+	t.mu.Unlock()
+	most := 0
+	for _, o := range owners {
+		most = max(most, o.held)
+	}
+	var worst []*connection
+	excess := -int(t.strangers.limit / 2)
+	for _, o := range owners {
+		patience := shortStall
+		if o.held < most/2 { // A flood from another address does not hurry a caller who is far away.
+			patience = longStall
+		}
+		for _, c := range o.connections {
+			if !c.stalling() {
+				continue
+			}
+			excess += c.bytes
+			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too.
+			if c.stalls++; c.stalls >= patience && c.allowance.Load() != strangerAllowance {
+				worst = append(worst, c.connection)
+			}
+		}
+	}
+	slices.SortFunc(worst, func(a, b *connection) int {
+		return cmp.Or(cmp.Compare(b.stalls, a.stalls), cmp.Compare(a.number, b.number))
+	})
+	for i, c := range worst {
+		if excess <= 0 || i >= needed || i >= urgent && c.stalls < longStall {
+			return
+		}
+		excess -= t.evictStranger(c)
+	}
+}
+
+// evictStranger returns the bytes that it has freed, which are none if the caller has just shown a token.
+func (t *connections) evictStranger(c *connection) (freed int) {
+	t.mu.Lock()
+	c.mu.Lock()
+	if c.owner != nil && c.owner.pool == &t.strangers {
+		freed = c.held
+	}
+	c.mu.Unlock()
+	if freed > 0 {
+		t.transfer(c, nil)
+	}
+	t.mu.Unlock()
+	if freed > 0 {
+		t.evicted.Add(1)
+		_ = c.Close() // It fails only if its server has closed it meanwhile.
+	}
+	return freed
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+
+	"tidewell.dev/homeport/internal/system/quiet"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const honestRequest = "GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\n\r\n"
+
+// smallDoor is a server whose pool has room for only a few strangers.
+type smallDoor struct {
+	*Server
+	t       *testing.T
+	address string
+}
+
+const smallDoorStrangers = 16
+
+func startSmallDoor(t *testing.T, yield func()) smallDoor {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	s.connections.strangers.limit = smallDoorStrangers * connectionBytes
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeHTTPOn(quiet.Listener{Listener: listener, Yield: yield})
+	return smallDoor{s, t, listener.Addr().String()}
+}
+
+func (d smallDoor) send(text string) net.Conn {
+	conn := must(net.Dial("tcp", d.address))
+	d.t.Cleanup(func() { conn.Close() })
+	must(io.WriteString(conn, text))
+	return conn
+}
+
+func (d smallDoor) expectAnswer(who string, conn net.Conn) {
+	d.t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		d.t.Fatalf("%s: %v", who, err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		d.t.Errorf("%s: %s", who, response.Status)
+	}
+}
+
+// awaitWaiting returns once the lobby has so many newcomers.
+func (d smallDoor) awaitWaiting(newcomers int) {
+	await(func() bool {
+		d.connections.lobby.mu.Lock()
+		defer d.connections.lobby.mu.Unlock()
+		return len(d.connections.lobby.waiting) == newcomers
+	})
+}
+
+// The node's loop is late, so each connection stops just after it has read its request, and others press to come in.
+func TestNoStrangerIsClosedForTimeThatTheNodeTook(t *testing.T) {
+	var loopIsLate sync.RWMutex
+	loopIsLate.Lock()
+	d := startSmallDoor(t, func() {
+		loopIsLate.RLock()
+		defer loopIsLate.RUnlock()
+	})
+	var conns []net.Conn
+	for range 3 * smallDoorStrangers {
+		conns = append(conns, d.send(honestRequest))
+	}
+	await(func() bool { return d.connections.strangers.held.Load() > d.connections.strangers.limit*3/4 })
+	lobby := d.connections.lobby
+	for range 2 * longStall { // as many checks as four seconds would have
+		lobby.check()
+	}
+	loopIsLate.Unlock()
+	for _, conn := range conns {
+		d.expectAnswer("a caller whose request was there all along", conn)
+	}
+}
+
+func TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone(t *testing.T) {
+	d := startSmallDoor(t, nil)
+	var slow []net.Conn
+	for range 3 * smallDoorStrangers {
+		slow = append(slow, d.send(""))
+	}
+	d.awaitWaiting(len(slow) - smallDoorStrangers/4)
+	for range smallDoorStrangers {
+		d.send("GET /healthz HTTP/1.1\r\n")
+	}
+	d.expectAnswer("a caller behind those who stall", d.send(honestRequest))
+	if d.connections.evicted.Load() == 0 {
+		t.Error("nobody made room for it")
+	}
+	for _, conn := range slow {
+		must(io.WriteString(conn, honestRequest))
+	}
+	for _, conn := range slow {
+		d.expectAnswer("a caller who was slow to speak", conn)
+	}
+}
+
+func TestAddressesTakeTurnsInTheLobby(t *testing.T) {
+	table, _ := opener()
+	var waiting []*newcomer
+	for _, address := range []string{"flood", "flood", "flood", "operator"} {
+		waiting = append(waiting, &newcomer{address: address, spoke: true, listener: &listener{}})
+	}
+	if ready, _ := table.lobby.listenTo(waiting); ready[1].address != "operator" {
+		t.Error("a newcomer waits behind all those of another address")
+	}
+}

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// unsentBytes is what the kernel may hold for a caller beyond the bytes that are on their way to it. Without a bound, each connection
+// that takes no answers would keep megabytes there, outside the budget. As it is they stay in the node, where they are charged.
+const unsentBytes = 128 << 10
+
+// socketOf returns nil for a connection that is not the kernel's.
+func socketOf(conn net.Conn) syscall.RawConn {
+	if socket, is := conn.(syscall.Conn); is {
+		raw, _ := socket.SyscallConn() // It fails only for nil.
+		return raw
+	}
+	return nil
+}
+
+func addressOf(conn net.Conn) string {
+	address, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	return address
+}
+
+func boundUnsent(socket syscall.RawConn) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
+}
+
+// wouldWait reports whether a read (POLLIN) or a write (POLLOUT) would have to wait for the caller.
+func wouldWait(socket syscall.RawConn, event int16) (waits bool) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { waits = notReady(fd, event) }) // One that is closed waits for nothing.
+	}
+	return waits
+}
+
+// awaitBytes returns once a read would not wait, and leaves the bytes in the kernel.
+func awaitBytes(socket syscall.RawConn) {
+	if socket != nil {
+		_ = socket.Read(func(fd uintptr) bool { return !notReady(fd, unix.POLLIN) }) // The read itself will meet the same error.
+	}
+}
+
+func notReady(fd uintptr, event int16) bool {
+	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+	return ready == 0 && err == nil
+}
