@@ -34,6 +34,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type Config struct {
 	Token string
 	// TLS secures the connections. Nil means plain text.
 	TLS *tls.Config
+	// Dial, if set, opens the connections to each region's nodes, as through a proxy. It must return when ctx ends.
+	Dial func(ctx context.Context, region pb.Region, address string) (net.Conn, error)
 	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token,
 	// and a write that a cut makes impossible is refused at once.
 	Gateway bool
@@ -84,6 +87,11 @@ type cluster struct {
 // New returns a client without waiting for any node to answer.
 func New(config Config) (*Client, error) {
 	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-"}
+	if config.Dial == nil {
+		c.config.Dial = func(ctx context.Context, _ pb.Region, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
 	c.waiting.rooms = map[waitReason]*waitingRoom{}
 	for name, seeds := range map[pb.Region][]string{pb.East: config.East, pb.West: config.West} {
 		if len(seeds) > 0 {

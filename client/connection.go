@@ -25,15 +25,15 @@ type connection struct {
 
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
 // that answer, so that those refused by a frozen node or for a bad token are known not to have been applied.
-func dial(ctx context.Context, address, hello string, security *tls.Config) (*connection, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func (r *region) dial(ctx context.Context, address string) (*connection, error) {
+	raw, err := r.cluster.config.Dial(ctx, r.name, address)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c := &connection{cork: &frames.Cork{Conn: raw}}
 	c.secured = c.cork
-	if security != nil {
+	if security := r.cluster.config.TLS; security != nil {
 		security = security.Clone()
 		security.NextProtos = []string{frames.Protocol}
 		if security.ServerName == "" {
@@ -43,7 +43,7 @@ func dial(ctx context.Context, address, hello string, security *tls.Config) (*co
 	}
 	c.reader = bufio.NewReaderSize(c.secured, bufferBytes)
 
-	header, ping := frames.Wrap([]byte(hello), false), frames.Wrap(nil, false)
+	header, ping := frames.Wrap([]byte(r.cluster.hello()), false), frames.Wrap(nil, false)
 	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
 		return nil, err
 	}

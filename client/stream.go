@@ -73,7 +73,7 @@ func (n *node) connect(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 
 	impatience := time.AfterFunc(helloTimeout, hangUp)
-	c, err := dial(ctx, n.address, n.region.cluster.hello(), n.region.cluster.config.TLS)
+	c, err := n.region.dial(ctx, n.address)
 	if !impatience.Stop() {
 		return fmt.Errorf("it did not answer within %v", helloTimeout)
 	} else if err != nil {

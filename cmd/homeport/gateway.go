@@ -29,6 +29,7 @@ to a packet, and retries it, in the other region too. A write is held through a 
 	flags.StringVar(&c.GRPC, "grpc", "127.0.0.1:7101", "the address on which it serves gRPC and the Go client")
 	flags.StringVar(&c.Certs, "certs", "", "a folder with tls.crt and tls.key, such as from homeport certs --gateway; turns on TLS for callers")
 	flags.BoolVar(&c.Insecure, "insecure", false, "allow a listener without TLS beyond loopback")
+	flags.StringVar(&c.Proxy, "proxy", "", "an HTTP CONNECT proxy, HOST:PORT, through which to reach the other region")
 	flags.Var(&c.Memory, "memory", "its memory budget, at least 256MiB")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster"), command.MarkFlagRequired("region")))
 	return command

@@ -25,6 +25,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/quiet"
@@ -42,7 +43,9 @@ type Config struct {
 	// Certs is a folder with the certificate that callers are shown. Without it they are served in plain text.
 	Certs    string
 	Insecure bool
-	Memory   memory.Bytes
+	// Proxy, if set, is an HTTP CONNECT proxy through which the other region is reached.
+	Proxy  string
+	Memory memory.Bytes
 }
 
 // drainTime lets a gateway that is stopping see a held write through its takeover.
@@ -81,12 +84,12 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer grpcListener.Close()
-	nodes, err := connect(c.Cluster, region)
+	nodes, err := c.connect(region)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	defer nodes.Close()
-	bulkNodes, err := connect(c.Cluster, region)
+	bulkNodes, err := c.connect(region)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
@@ -128,8 +131,8 @@ func (c Config) listen(setting, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func connect(clusterFile string, region pb.Region) (*client.Client, error) {
-	layout, err := clusterfile.Read(clusterFile)
+func (c Config) connect(region pb.Region) (*client.Client, error) {
+	layout, err := clusterfile.Read(c.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -137,5 +140,11 @@ func connect(clusterFile string, region pb.Region) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Gateway: true})
+	dial := func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
+		if c.Proxy == "" || to == region {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		return process.DialThrough(ctx, c.Proxy, "gateway-"+region.Name(), address)
+	}
+	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true})
 }

@@ -118,11 +118,13 @@ func (c *Cluster) save(s *state) error {
 		switch m.site {
 		case gateways:
 			layout.Gateways[m.served()] = n
+			plan.Endpoints = append(plan.Endpoints, link.Endpoint{Name: m.name, Site: m.served()})
 			continue
 		case witness:
 			layout.Witness = &n
 		default:
 			layout.Regions[m.site] = append(layout.Regions[m.site], n)
+			plan.Endpoints = append(plan.Endpoints, link.Endpoint{Name: m.name, Site: m.site, Address: n.GRPC})
 		}
 		plan.Endpoints = append(plan.Endpoints, link.Endpoint{Name: m.name, Site: m.site, Address: n.Peer})
 	}

@@ -40,6 +40,7 @@ func (c *Cluster) arguments(s *state, m member) []string {
 		set("region", m.served())
 		set("http", m.http)
 		set("grpc", m.grpc)
+		set("proxy", s.address(linkPort))
 		if s.TLS {
 			set("certs", c.path("certs", m.name))
 		}

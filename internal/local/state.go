@@ -9,7 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/local/link"
 )
 
-// The sites, and the processes that are at none. Gateways are clients, so no fault of a region or of the link touches them.
+// The sites, and the processes that are at none. Gateways outlive a fault of their region, but reach the other one over the link.
 const (
 	east     = "east"
 	west     = "west"

@@ -91,37 +91,44 @@ func (c cluster) awaitLink(node string, up bool) {
 func TestWritesThatACutMakesImpossibleAreNotHeld(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	s, west := c.shop("acme"), c.gatewayCutOffFromEast()
+	s, outside := c.shop("acme"), c.gatewayInWest(c.Node("east-0").GRPC)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	c.Must(err)
+	defer silent.Close()
+	cutOff := c.gatewayInWest(silent.Addr().String())
 	c.Must(c.Cut())
 	c.awaitLink("west-0", false)
 	healing := time.AfterFunc(8*time.Second, func() { _ = c.Heal() })
 	defer healing.Stop()
 
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, west+s.record("k"), strings.NewReader("1"))
+	for _, west := range []string{cutOff, c.Node("gateway-west").HTTP} {
+		if answer := c.put(west, s); answer.Code() != "owner_unreachable" {
+			t.Errorf("a write to the other side of the cut got %v", answer)
+		}
+	}
+	if both := c.Do("gateway-east", "PUT", s.record("k"), "1", "Homeport-Durability", "both"); both.Code() != "owner_unreachable" {
+		t.Errorf("a write that must reach both regions got %v", both)
+	}
+	if around := c.put(outside, s); around.OK() != nil || around.Header.Get("Homeport-Answered-By") != "east" {
+		t.Errorf("a gateway that can reach the owner got %v", around)
+	}
+}
+
+func (c cluster) put(url string, s shop) harness.Answer {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPut, url+s.record("k"), strings.NewReader("1"))
 	c.Must(err)
 	request.Header.Set(s.bearer[0], s.bearer[1])
 	response, err := http.DefaultClient.Do(request)
 	c.Must(err)
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), `"owner_unreachable"`) {
-		t.Errorf("a write to the other side of the cut got %s", body)
-	}
-	if both := c.Do("gateway-east", "PUT", s.record("k"), "1", "Homeport-Durability", "both"); both.Code() != "owner_unreachable" {
-		t.Errorf("a write that must reach both regions got %v", both)
-	}
-	if around := c.Do("gateway-west", "PUT", s.record("k"), "1"); around.OK() != nil || around.Header.Get("Homeport-Answered-By") != "east" {
-		t.Errorf("a gateway that can reach the owner got %v", around)
-	}
+	body, err := io.ReadAll(response.Body)
+	return harness.Answer{Status: response.StatusCode, Header: response.Header, Body: string(body), Err: err}
 }
 
-// gatewayCutOffFromEast starts a gateway in West, from a file without the token, and returns its URL. Its packets
-// to East go nowhere.
-func (c cluster) gatewayCutOffFromEast() string {
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	c.Must(err)
-	c.t.Cleanup(func() { silent.Close() })
+// gatewayInWest starts a gateway that is not behind the link, from a file without the token, and returns its URL.
+func (c cluster) gatewayInWest(east string) string {
 	layout, err := json.Marshal(clusterfile.Layout{Regions: map[string][]clusterfile.Node{
-		"east": {{GRPC: silent.Addr().String()}}, "west": {{GRPC: c.Node("west-0").GRPC}},
+		"east": {{GRPC: east}}, "west": {{GRPC: c.Node("west-0").GRPC}},
 	}})
 	c.Must(err)
 	file := filepath.Join(c.t.TempDir(), "cluster.json")

@@ -28,7 +28,7 @@ type Plan struct {
 	Blocks    []Block    `json:"blocks"`
 }
 
-// Endpoint is a process. The link connects to no other address.
+// Endpoint is a process, with one of its addresses. The link connects to no other address.
 type Endpoint struct {
 	Name    string `json:"name"`
 	Site    string `json:"site"`

@@ -75,12 +75,17 @@ func (t *transport) attempt(ctx context.Context, peer machine.Peer) (net.Conn, e
 		}
 		return socket, err
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", t.config.Proxy.Address)
+	return DialThrough(ctx, t.config.Proxy.Address, t.self.Name, peer.Address)
+}
+
+// DialThrough connects to an address through an HTTP CONNECT proxy, and tells the proxy the name of the process that it is from.
+func DialThrough(ctx context.Context, proxy, from, to string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", proxy)
 	if err != nil {
 		return nil, err
 	}
 	abandon := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if err := tunnel(socket, t.self.Name, peer.Address); !abandon() || err != nil {
+	if err := tunnel(socket, from, to); !abandon() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), socket.Close())
 	}
 	return socket, nil
