@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/frames"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -47,6 +48,19 @@ func peerHandshakes(a *assault) {
 			}
 		})
 	}
+}
+
+// madeUpTokens claims to be gateways, whose every request has a token of its own to be judged. It tries HTTP as well.
+func madeUpTokens(a *assault) {
+	var requests []*pb.Request
+	var overHTTP []byte
+	for i := range 256 {
+		requests = append(requests, &pb.Request{Bearer: fmt.Sprint("hp_", i), Body: get(hog, "").Body})
+		overHTTP = fmt.Appendf(overHTTP, "%s\r\n", head("GET", "/v1/routes", fmt.Sprint("hp_", i)))
+	}
+	wire := slices.Concat([]byte(frames.Preface), frames.Wrap([]byte(frames.Gateway), false), frames.Wrap(batch(1, requests...), false))
+	a.from(500, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+	a.from(100, func(target clusterfile.Node) { a.pump(target.HTTP, overHTTP) })
 }
 
 func scrapesLeftUnread(a *assault) {
