@@ -83,8 +83,8 @@ func TestAttacks(t *testing.T) {
 	}
 	t.Run("commits that read much and fail", func(t *testing.T) {
 		a := s.withstand(t, func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(16, failingCommit())) })
-		if a.answers.Load() > a.writes.Load() {
-			t.Errorf("the shard made %d of these, and only %d of the neighbour's small writes", a.answers.Load(), a.writes.Load())
+		if a.answers.Load() > a.writes {
+			t.Errorf("the shard made %d of these, and only %d of the neighbour's small writes", a.answers.Load(), a.writes)
 		}
 	})
 	t.Run("nothing is left held", func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/clusterfile"
@@ -32,24 +30,19 @@ const (
 	// With a fourth node, some requests enter at a node that has no copy of their shard, and are passed on.
 	nodes = 4
 
-	// An attack lasts for leastTime, and until the neighbour and the operator have each had leastRounds.
-	leastTime   = 3 * time.Second
-	leastRounds = 20
-
 	// The hog's home is East, where it is attacked from. The visitor's is West, so its writes cross the link.
 	hog, visitor = "hog", "visitor"
 	largeRecords = limits.OverwrittenBytes / limits.RecordBytes
 )
 
-// siege is a cluster whose East is attacked, and the two callers who must not suffer for it.
+// siege is a cluster whose East is attacked, and the callers who must not suffer for it.
 type siege struct {
 	*harness.Cluster
 	targets []clusterfile.Node
 	// tokens has a tenant's own token under its name, and two applications' under "shop" and "importer".
-	tokens map[string]string
-	// The neighbour is a tenant in the hog's shard, and uses the application's token.
-	neighbourName       string
-	neighbour, operator *client.Client
+	tokens     map[string]string
+	operator   *client.Client
+	bystanders *bystandersProcess
 }
 
 // largeDocument is as large as a record may be, and hardly compresses.
@@ -76,12 +69,13 @@ func besiege(t *testing.T, gateway bool) *siege {
 	if gateway {
 		s.targets = slices.Repeat([]clusterfile.Node{s.Node("gateway-east")}, nodes)
 	}
-	for i := 0; s.neighbourName == "" || pb.ShardOf(s.neighbourName, shards) != pb.ShardOf(hog, shards); i++ {
-		s.neighbourName = fmt.Sprint("neighbour-", i)
+	var neighbour string
+	for i := 0; neighbour == "" || pb.ShardOf(neighbour, shards) != pb.ShardOf(hog, shards); i++ {
+		neighbour = fmt.Sprint("neighbour-", i)
 	}
 	var err error
 	ctx := t.Context()
-	for tenant, home := range map[string]pb.Region{hog: pb.East, visitor: pb.West, s.neighbourName: pb.East} {
+	for tenant, home := range map[string]pb.Region{hog: pb.East, visitor: pb.West, neighbour: pb.East} {
 		_, err = s.operator.CreateTenant(ctx, tenant, home)
 		s.Must(err)
 		s.tokens[tenant], err = s.operator.CreateCredential(ctx, tenant, "tenant", tenant)
@@ -97,10 +91,7 @@ func besiege(t *testing.T, gateway bool) *siege {
 			s.Must(err)
 		}
 	}
-	neighbour, err := client.New(client.Config{East: []string{s.targets[0].GRPC}, Token: s.tokens["shop"]})
-	s.Must(err)
-	t.Cleanup(func() { _ = neighbour.Close() })
-	s.neighbour = neighbour.In(pb.East)
+	s.bystanders = startBystanders(t, setting{Dir: s.Dir, Targets: s.targets, Neighbour: neighbour, OwnToken: s.tokens[neighbour], ShopToken: s.tokens["shop"]})
 	return s
 }
 
@@ -126,92 +117,31 @@ func once(c *client.Client, request *pb.Request) error {
 	return nil
 }
 
-func (s *siege) neighbourWrites() error {
-	return once(s.neighbour, commit(s.neighbourName, &pb.Op{Key: "k", Value: []byte("1")}))
-}
-
-func (s *siege) neighbourReads() error { return once(s.neighbour, list(s.neighbourName, "")) }
-
-// neighbourConnects reads at each node in turn, over a new HTTP connection.
-func (s *siege) neighbourConnects(round int) error {
-	return s.Do(s.targets[round%nodes].Name, "GET", "/v1/tenants/"+s.neighbourName+"/records", "",
-		"Authorization", "Bearer "+s.tokens[s.neighbourName], "Connection", "close").OK()
-}
-
-// neighbourCalls reads at each node in turn, over a new gRPC connection. gRPC gives up on one that is not accepted in 20 s.
-func (s *siege) neighbourCalls(round int) error {
-	conn, err := dial(s.targets[round%nodes])
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	_, err = pb.NewHomeportClient(conn).List(bearing(context.Background(), s.tokens[s.neighbourName]), list(s.neighbourName, "").GetList())
-	return err
-}
-
-func (s *siege) operatorAsks(round int) error {
-	return s.Do(s.targets[round%nodes].Name, "POST", "/v1/failovers", `{"from":"west","dry_run":true}`, "Connection", "close").OK()
-}
-
-func (s *siege) monitorScrapes(round int) error {
-	return s.Do(s.targets[round%nodes].Name, "GET", "/metrics", "", "Connection", "close").OK()
-}
-
 // assault is one attack under way.
 type assault struct {
 	*siege
-	ctx context.Context // ends with the attack
-	// answers counts what the attackers were given other than `overloaded`, and writes the neighbour's writes.
-	answers, writes atomic.Int64
-	attackers       sync.WaitGroup
+	ctx       context.Context // ends with the attack
+	answers   atomic.Int64    // that the attackers were given, other than `overloaded`
+	writes    int64           // that the neighbour made
+	attackers sync.WaitGroup
 }
 
 // withstand runs an attack, and fails the test if a node passes its memory or a bystander is refused.
 func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
-	bystanders := map[string]func(round int) error{
-		"the neighbour's write": func(int) error { return s.neighbourWrites() }, "the neighbour's read": func(int) error { return s.neighbourReads() },
-		"the neighbour's new connection": s.neighbourConnects, "the neighbour's new call": s.neighbourCalls, "the operator's request": s.operatorAsks,
-		"the monitor's scrape": s.monitorScrapes,
-	}
-	for what, try := range bystanders {
-		harness.Eventually(t, what+" before the attack", func() error { return errors.Join(try(0), try(1), try(2), try(3)) })
-	}
+	s.bystanders.ask(t, "prepare")
 	ctx, stop := context.WithCancel(t.Context())
 	a := &assault{siege: s, ctx: ctx}
 	defer a.attackers.Wait()
 	defer stop()
 	s.peaks(t)
 	a.attackers.Go(func() { attack(a) })
-	var watching sync.WaitGroup
-	for what, try := range bystanders {
-		watching.Go(func() { a.watch(t, what, try) })
-	}
-	watching.Wait()
+	a.writes = s.bystanders.ask(t, "watch").Writes
 	peaks := s.peaks(t)
 	t.Logf("the attackers had %d answers; the nodes' peaks were %v MiB", a.answers.Load(), peaks)
 	if slices.Max(peaks) > mostMiB {
 		t.Errorf("a node with a budget of %d MiB held %d", budgetMiB, slices.Max(peaks))
 	}
 	return a
-}
-
-// watch repeats a bystander's request throughout the attack. It shows the latency, and does not judge it: the
-// bystanders share this process with thousands of attackers, and can wait for one of its threads for longer than for the node.
-func (a *assault) watch(t *testing.T, what string, try func(round int) error) {
-	var waits []time.Duration
-	for end := time.Now().Add(leastTime); len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
-		began := time.Now()
-		if err := try(len(waits)); err != nil {
-			t.Errorf("%s failed after %d rounds: %v", what, len(waits), err)
-			return
-		}
-		waits = append(waits, time.Since(began).Round(100*time.Microsecond))
-		if what == "the neighbour's write" {
-			a.writes.Add(1)
-		}
-	}
-	slices.Sort(waits)
-	t.Logf("%s: p50 %v, p99 %v", what, waits[len(waits)/2], waits[len(waits)*99/100])
 }
 
 var peakLine = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)

@@ -1,0 +1,186 @@
+package hostile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/clusterfile"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/harness"
+)
+
+// An attack lasts for leastTime, and until each bystander has had leastRounds.
+const (
+	leastTime   = 3 * time.Second
+	leastRounds = 20
+)
+
+// bystandersProcess makes the requests that must not fail during an attack.
+//
+// Go's scheduler is fair between goroutines. In the test's own process a bystander would wait behind thousands of attackers, on a
+// busy machine for over ten seconds, and its request would time out before it had been sent.
+type bystandersProcess struct {
+	orders   io.Writer
+	verdicts *json.Decoder
+}
+
+// setting is what that process is told, in the variable settingName.
+type setting struct {
+	Dir     string
+	Targets []clusterfile.Node
+	// Neighbour is a tenant in the hog's shard. It has a token of its own, and its Go client uses the application's.
+	Neighbour, OwnToken, ShopToken string
+}
+
+const settingName = "HOMEPORT_BYSTANDERS"
+
+type verdict struct {
+	Failures, Latencies []string
+	Writes              int64
+}
+
+func startBystanders(t *testing.T, s setting) *bystandersProcess {
+	command := exec.Command(os.Args[0], "-test.run=^TestBystandersProcess$")
+	command.Env = append(os.Environ(), settingName+"="+string(must(json.Marshal(s))))
+	verdicts, toTest, err := os.Pipe()
+	must(0, err)
+	defer toTest.Close()
+	command.Stdout, command.Stderr, command.ExtraFiles = os.Stderr, os.Stderr, []*os.File{toTest}
+	orders := must(command.StdinPipe())
+	must(0, command.Start())
+	t.Cleanup(func() {
+		if err := errors.Join(orders.Close(), command.Wait(), verdicts.Close()); err != nil {
+			t.Errorf("the bystanders' process: %v", err)
+		}
+	})
+	return &bystandersProcess{orders, json.NewDecoder(verdicts)}
+}
+
+// ask has the bystanders "prepare" or "watch", and fails the test if any of them was refused.
+func (p *bystandersProcess) ask(t *testing.T, order string) (v verdict) {
+	_, err := fmt.Fprintln(p.orders, order)
+	if err = errors.Join(err, p.verdicts.Decode(&v)); err != nil {
+		t.Fatalf("the bystanders' process has ended: %v", err)
+	}
+	for _, line := range v.Latencies {
+		t.Log(line)
+	}
+	for _, line := range v.Failures {
+		t.Error(line)
+	}
+	return v
+}
+
+type bystanders struct {
+	setting
+	cluster *harness.Cluster
+	client  *client.Client
+}
+
+// TestBystandersProcess is that process's main function. It ends with its input.
+func TestBystandersProcess(t *testing.T) {
+	var b bystanders
+	if json.Unmarshal([]byte(os.Getenv(settingName)), &b.setting) != nil {
+		t.Skip("only other tests start it")
+	}
+	b.cluster = harness.Attach(t, b.Dir)
+	b.client = must(client.New(client.Config{East: []string{b.Targets[0].GRPC}, Token: b.ShopToken})).In(pb.East)
+	verdicts := json.NewEncoder(os.NewFile(3, "verdicts"))
+	for {
+		var order string
+		if _, err := fmt.Scanln(&order); err != nil {
+			return
+		}
+		if order == "watch" {
+			must(0, verdicts.Encode(b.watch()))
+			continue
+		}
+		for what, try := range b.requests() {
+			harness.Eventually(t, what+" before the attack", func() error { return errors.Join(try(0), try(1), try(2), try(3)) })
+		}
+		must(0, verdicts.Encode(verdict{}))
+	}
+}
+
+func (b bystanders) requests() map[string]func(round int) error {
+	return map[string]func(int) error{
+		"the neighbour's write": b.neighbourWrites, "the neighbour's read": b.neighbourReads,
+		"the neighbour's new connection": b.neighbourConnects, "the neighbour's new call": b.neighbourCalls,
+		"the operator's request": b.operatorAsks, "the monitor's scrape": b.monitorScrapes,
+	}
+}
+
+// watch repeats each request throughout an attack. It shows their latencies, and does not judge them.
+func (b bystanders) watch() (v verdict) {
+	var watching sync.WaitGroup
+	var mu sync.Mutex
+	for what, try := range b.requests() {
+		watching.Go(func() {
+			waits, err := repeat(try)
+			mu.Lock()
+			defer mu.Unlock()
+			if what == "the neighbour's write" {
+				v.Writes = int64(len(waits))
+			}
+			if slices.Sort(waits); err != nil {
+				v.Failures = append(v.Failures, fmt.Sprintf("%s failed after %d rounds: %v", what, len(waits), err))
+			} else {
+				v.Latencies = append(v.Latencies, fmt.Sprintf("%s: p50 %v, p99 %v", what, waits[len(waits)/2], waits[len(waits)*99/100]))
+			}
+		})
+	}
+	watching.Wait()
+	return v
+}
+
+func repeat(try func(round int) error) (waits []time.Duration, _ error) {
+	for end := time.Now().Add(leastTime); len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		began := time.Now()
+		if err := try(len(waits)); err != nil {
+			return waits, err
+		}
+		waits = append(waits, time.Since(began).Round(100*time.Microsecond))
+	}
+	return waits, nil
+}
+
+func (b bystanders) neighbourWrites(int) error {
+	return once(b.client, commit(b.Neighbour, &pb.Op{Key: "k", Value: []byte("1")}))
+}
+
+func (b bystanders) neighbourReads(int) error { return once(b.client, list(b.Neighbour, "")) }
+
+// neighbourConnects reads at each node in turn, over a new HTTP connection.
+func (b bystanders) neighbourConnects(round int) error {
+	return b.cluster.Do(b.Targets[round%nodes].Name, "GET", "/v1/tenants/"+b.Neighbour+"/records", "",
+		"Authorization", "Bearer "+b.OwnToken, "Connection", "close").OK()
+}
+
+// neighbourCalls reads at each node in turn, over a new gRPC connection. gRPC gives up on one that is not accepted in 20 s.
+func (b bystanders) neighbourCalls(round int) error {
+	conn, err := dial(b.Targets[round%nodes])
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = pb.NewHomeportClient(conn).List(bearing(context.Background(), b.OwnToken), list(b.Neighbour, "").GetList())
+	return err
+}
+
+func (b bystanders) operatorAsks(round int) error {
+	return b.cluster.Do(b.Targets[round%nodes].Name, "POST", "/v1/failovers", `{"from":"west","dry_run":true}`, "Connection", "close").OK()
+}
+
+func (b bystanders) monitorScrapes(round int) error {
+	return b.cluster.Do(b.Targets[round%nodes].Name, "GET", "/metrics", "", "Connection", "close").OK()
+}
