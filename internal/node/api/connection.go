@@ -8,9 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/gate"
 )
 
@@ -30,10 +29,7 @@ type connection struct {
 	handled atomic.Bool
 	wasRead bool // belongs to whoever reads
 
-	// These matter only while it is a stranger's: see stalling.
-	reading, writing atomic.Bool
-	allowance        atomic.Int64
-	stalls           int // belongs to the lobby
+	probation
 
 	mu      sync.Mutex
 	owner   *owner // nil once it is closed
@@ -44,28 +40,6 @@ type connection struct {
 	credit    time.Duration
 }
 
-// strangerAllowance is more bytes than any caller sends before its token, with its handshake. A read takes leastRead of it.
-const (
-	strangerAllowance = 48 << 10
-	leastRead         = 2 << 10
-)
-
-// stalling reports whether it is the caller's own doing that the connection is still a stranger's: it has had its chance to show a
-// token, or the node is waiting for it. Bytes stay in the kernel until reading is cleared, so a goroutine that runs late is no stall.
-func (c *connection) stalling() bool {
-	switch {
-	case c.allowance.Load() < 0:
-		return true
-	case c.writing.Load():
-		return wouldWait(c.socket, unix.POLLOUT)
-	default:
-		return c.reading.Load() && wouldWait(c.socket, unix.POLLIN) && c.reading.Load()
-	}
-}
-
-// hadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
-func (c *connection) hadItsChance() { c.allowance.Store(-1) }
-
 // payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood. Strangers that
 // have had their chance share their address's, so that however many they are, they go after those that have yet to be heard.
 func (c *connection) payer() (gate.Kind, quota.Payer) {
@@ -74,16 +48,11 @@ func (c *connection) payer() (gate.Kind, quota.Payer) {
 	switch {
 	case c.owner == nil:
 		return gate.Stranger, quota.Payer{}
-	case c.owner.pool.kind == gate.Stranger && c.allowance.Load() < 0:
+	case c.owner.pool.kind == gate.Stranger && !c.onProbation():
 		return gate.Stranger, c.owner.payer
 	default:
 		return c.owner.pool.kind, c.owner.payer.Part(c.number)
 	}
-}
-
-func (c *connection) isStranger() bool {
-	kind, _ := c.payer()
-	return kind == gate.Stranger
 }
 
 // pause ends the connection's turn, if it has one.
@@ -116,10 +85,8 @@ func (c *connection) Read(p []byte) (int, error) {
 	if c.handled.Load() {
 		return c.Conn.Read(p)
 	}
-	if c.pause(); c.isStranger() {
-		c.reading.Store(true)
-		awaitBytes(c.socket)
-		c.reading.Store(false)
+	if c.pause(); c.onProbation() {
+		c.awaitStranger()
 	}
 	n, err := c.Conn.Read(p)
 	c.allowance.Add(-int64(max(n, leastRead)))
@@ -136,6 +103,9 @@ func (c *connection) Read(p []byte) (int, error) {
 const sendByteTime = time.Nanosecond
 
 func (c *connection) Write(p []byte) (int, error) {
+	if c.onProbation() {
+		c.postponeDeadlines(limits.HeaderTime)
+	}
 	c.writing.Store(true)
 	n, err := c.Conn.Write(p)
 	c.writing.Store(false)

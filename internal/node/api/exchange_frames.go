@@ -139,6 +139,7 @@ func (f *frameWire) sayFarewell(why error) {
 	if !known {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has ended the stream")
 	}
+	f.raw.hadItsChance()
 	_ = f.SetDeadline(time.Now().Add(lingerTime)) // It fails only once the connection is closed, and then so does the rest.
 	if f.write(frames.Wrap(codec.Encode(refusal), true)) == nil {
 		f.reading.Lock()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -100,6 +101,23 @@ func TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone(t *testing.T) {
 	}
 	for _, conn := range slow {
 		d.expectAnswer("a caller who was slow to speak", conn)
+	}
+}
+
+func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {
+	table, _ := opener()
+	listener := table.listen(must(net.Listen("tcp", "127.0.0.1:0")))
+	defer listener.Close()
+	caller := must(net.Dial("tcp", listener.Addr().String()))
+	defer caller.Close()
+	must(io.WriteString(caller, "hello"))
+	c := must(listener.Accept())
+	defer c.Close()
+	for _, step := range []func([]byte) (int, error){c.Read, c.Write} {
+		must(0, c.SetDeadline(time.Now())) // as if it had been set before a long wait for a turn
+		if _, err := step(make([]byte, 1)); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

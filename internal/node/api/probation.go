@@ -1,0 +1,90 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
+)
+
+// probation is the start of a connection, until its first token has been judged. It tells the time that the caller takes from the
+// time that the node takes, so that only the first counts: toward eviction (see lobby), and toward the deadline for the headers.
+type probation struct {
+	allowance        atomic.Int64 // of bytes; negative once the probation is over
+	reading, writing atomic.Bool
+	// These say whether the server has set a deadline.
+	readTimed, writeTimed atomic.Bool
+
+	waited time.Duration // for the caller; it belongs to whoever reads
+	stalls int           // belongs to the lobby
+}
+
+// strangerAllowance is more bytes than any caller sends before its token, with its handshake. A read takes leastRead of it.
+const (
+	strangerAllowance = 48 << 10
+	leastRead         = 2 << 10
+)
+
+// stalling reports whether it is the caller's own doing that the connection is still a stranger's: it has had its chance to show a
+// token, or the node is waiting for it. Bytes stay in the kernel until reading is cleared, so a goroutine that runs late is no stall.
+func (c *connection) stalling() bool {
+	switch {
+	case !c.onProbation():
+		return true
+	case c.writing.Load():
+		return wouldWait(c.socket, unix.POLLOUT)
+	default:
+		return c.reading.Load() && wouldWait(c.socket, unix.POLLIN) && c.reading.Load()
+	}
+}
+
+// hadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
+func (c *connection) hadItsChance() { c.allowance.Store(-1) }
+
+func (c *connection) onProbation() bool { return c.allowance.Load() >= 0 }
+
+func (c *connection) isStranger() bool {
+	kind, _ := c.payer()
+	return kind == gate.Stranger
+}
+
+// awaitStranger returns once a read would not wait.
+func (c *connection) awaitStranger() {
+	left, began := limits.HeaderTime-c.waited, time.Now()
+	c.postponeDeadlines(left)
+	c.reading.Store(true)
+	awaitBytes(c.socket)
+	c.reading.Store(false)
+	if wouldWait(c.socket, unix.POLLIN) {
+		return // The caller's time is up, as the read will find.
+	}
+	// The bytes may have come long ago, and this goroutine be late. If the deadline has passed, the caller gets the benefit of the doubt.
+	if waited := time.Since(began); waited < left {
+		c.waited += waited
+	}
+	c.postponeDeadlines(limits.HeaderTime)
+}
+
+// postponeDeadlines moves those that are set. It ignores errors, since the next read or write will meet them too.
+func (c *connection) postponeDeadlines(fromNow time.Duration) {
+	if c.readTimed.Load() {
+		_ = c.Conn.SetReadDeadline(time.Now().Add(fromNow))
+	}
+	if c.writeTimed.Load() {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(fromNow))
+	}
+}
+
+func (c *connection) SetReadDeadline(t time.Time) error {
+	c.readTimed.Store(!t.IsZero())
+	return c.Conn.SetReadDeadline(t)
+}
+
+func (c *connection) SetDeadline(t time.Time) error {
+	c.readTimed.Store(!t.IsZero())
+	c.writeTimed.Store(!t.IsZero())
+	return c.Conn.SetDeadline(t)
+}
