@@ -60,7 +60,12 @@ func (k *Keys) Expiry() time.Time { return k.pair.Leaf.NotAfter }
 
 // ForClients is the configuration of a listener for clients, who prove themselves with tokens.
 func (k *Keys) ForClients() *tls.Config {
-	return &tls.Config{Certificates: []tls.Certificate{k.pair}, MinVersion: tls.VersionTLS12}
+	return &tls.Config{
+		Certificates: []tls.Certificate{k.pair},
+		MinVersion:   tls.VersionTLS12,
+		// Every TLS library has one of these. With the larger curves a stranger could make a handshake take ten times as long.
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
+	}
 }
 
 // ForPeers is the configuration of either end of a connection between processes. It admits any

@@ -40,8 +40,11 @@ type connection struct {
 	credit    time.Duration
 }
 
-// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood. Strangers that
-// have had their chance share their address's, so that however many they are, they go after those that have yet to be heard.
+// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood.
+//
+// Strangers are too many and too short-lived for that: each would have used nothing. Those that wait for their first turn share one
+// account, and so wait in one line, and those that have had their chance share another. A handshake that is under way thus goes
+// before both, and a caller waits behind a flood once, and not at every step.
 func (c *connection) payer() (gate.Kind, quota.Payer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -50,6 +53,8 @@ func (c *connection) payer() (gate.Kind, quota.Payer) {
 		return gate.Stranger, quota.Payer{}
 	case c.owner.pool.kind == gate.Stranger && !c.onProbation():
 		return gate.Stranger, c.owner.payer
+	case c.owner.pool.kind == gate.Stranger && !c.heard.Load():
+		return gate.Stranger, c.owner.payer.Part(0)
 	default:
 		return c.owner.pool.kind, c.owner.payer.Part(c.number)
 	}
@@ -67,6 +72,7 @@ func (c *connection) resume() bool {
 		c.pause()
 		return false
 	}
+	c.heard.Store(true)
 	return true
 }
 
@@ -85,8 +91,10 @@ func (c *connection) Read(p []byte) (int, error) {
 	if c.handled.Load() {
 		return c.Conn.Read(p)
 	}
-	if c.pause(); c.onProbation() {
+	if c.onProbation() {
 		c.awaitStranger()
+	} else {
+		c.pause()
 	}
 	n, err := c.Conn.Read(p)
 	c.allowance.Add(-int64(max(n, leastRead)))

@@ -14,6 +14,7 @@ import (
 // time that the node takes, so that only the first counts: toward eviction (see lobby), and toward the deadline for the headers.
 type probation struct {
 	allowance        atomic.Int64 // of bytes; negative once the probation is over
+	heard            atomic.Bool  // it has had a turn
 	reading, writing atomic.Bool
 	// These say whether the server has set a deadline.
 	readTimed, writeTimed atomic.Bool
@@ -51,8 +52,13 @@ func (c *connection) isStranger() bool {
 	return kind == gate.Stranger
 }
 
-// awaitStranger returns once a read would not wait.
+// awaitStranger returns once a read would not wait. It keeps the turn if none would now, since TLS takes a hello in several reads.
 func (c *connection) awaitStranger() {
+	if c.socket != nil && !wouldWait(c.socket, unix.POLLIN) {
+		c.postponeDeadlines(limits.HeaderTime)
+		return
+	}
+	c.pause()
 	left, began := limits.HeaderTime-c.waited, time.Now()
 	c.postponeDeadlines(left)
 	c.reading.Store(true)
