@@ -1,0 +1,174 @@
+// Directories that are behind their shards. Each region has a directory and one shard, which talk to the other region
+// separately. A directory may forget a takeover that the other never heard of, and that the shards have been through.
+// Takeovers have the witness's vote, or rest on a true word: one before that and one after.
+// A node of East may sleep between a commit and its answer.
+//
+// Promise: no stranded write is acknowledged. A new writer's epoch is above the last one's, unless a shard has acted under a
+// takeover on a word that was decided before its directory had been told of the forgotten term. And when one region stays down, the other comes to own the tenant.
+//
+// words.pml shows that a region has no lease while the other rules on a word or has a later reign, which is taken for granted here.
+// Shards forget nothing, since one that does is re-seeded; doubts.pml has the takeover that no shard remembers. The code is in internal/core/lease/amend.go,
+// internal/core/failover/takeover.go and internal/core/router/write.go.
+
+#include "rules.h"
+
+#define TAKEOVERS 3
+
+mtype:rule = {
+	pass_shards, // a takeover's term is counted from the highest that any shard is known to have
+	kept,        // the charter keeps that, for the directory's next leader
+	shared,      // and so does the other region's
+	retake,      // a ruler whose shard is at or past its term takes over again
+	skip_again,  // and it leaves out as many terms as it did the first time
+	same_lease   // a write is acknowledged only under the lease that it was proposed under
+}
+
+// A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
+#define Reign(term, ruler) ((term) * 4 + (1 - (ruler)) * 2)
+#define Term(reign)        ((reign) / 4)
+#define Rules(reign, r)    ((reign) % 4 == (1 - (r)) * 2)
+#define FIRST              (Reign(1, WEST) + 1)
+
+typedef Region {
+	byte reign = FIRST;
+	byte known;         // the highest term that its directory knows any shard to have
+	byte told;          // the same, had it kept every rule; only the promise reads it
+	byte skipped;       // how many terms its takeover left out
+	bool blind;         // it was decided before the directory had been told of the forgotten term
+	bool waiting;       // the directory has restarted, and is not yet confirmed
+	bool waitingOut, onWord;
+	bool alone;         // its takeover rests on a word
+	bool down, holds = true;
+	byte shard = FIRST; // the reign that the shard last took over or rejoined under
+	bool owner;         // of the tenant, as this shard has it
+	byte epoch = 1;
+}
+
+Region region[2];
+byte takeovers, forgotten, lastEpoch = 1; bool lastWriter, excused, wordGiven, calm;
+byte asleep; bool lapsed, stranded; byte floor; // East's node: the term of its write, and what it knows
+
+#define me       region[_pid]
+#define other    region[1 - _pid]
+#define Up       (!me.down && !me.waiting)
+#define BothUp   (!me.down && !other.down)
+#define Ruling   Rules(me.reign, _pid)
+#define Ripe     (Up && Ruling && !me.waitingOut)
+#define Ignored  (me.shard > me.reign || me.shard == me.reign && me.owner != _pid)
+#define MayLease (Up && !Rules(me.reign, 1 - _pid) && me.reign >= other.reign && (Ruling || !other.waiting) && \
+	!(other.alone && Rules(other.reign, 1 - _pid)))
+#define Missed   (Max(Term(me.reign), Term(me.shard) + 1) - Term(me.shard) - 1)
+#define Floor    (Ruling -> (me.skipped -> Term(me.reign) - 1 : 0) : Term(me.reign))
+#define Settled  (me.shard == other.shard && me.owner == other.owner)
+
+#define lapse(r) region[r].holds = false; lapsed = lapsed || r == EAST && asleep != 0
+
+inline decide() {
+	me.blind = me.skipped && Max(Term(me.reign), me.told) < forgotten;
+	me.reign = Reign(Max(Term(me.reign), (Keeps(pass_shards) || Ruling -> me.known : 0)) + 1 + me.skipped, _pid);
+	me.waitingOut = true; floor = (_pid == EAST && asleep != 0 && me.skipped -> Term(me.reign) - 1 : floor);
+	printf("%d begins term %d\n", _pid, Term(me.reign))
+}
+
+active [2] proctype directory() {
+	do
+	// What the directories know.
+	:: d_step {
+		!me.down && me.known < Term(me.shard) ->
+		me.known = Term(me.shard); me.told = Max(me.told, me.known);
+		printf("%d's shard reports term %d\n", _pid, me.known)
+	}
+	:: d_step { !calm && !Keeps(kept) -> me.known = 0; printf("%d's directory changes its leader\n", _pid) }
+	:: d_step {
+		!calm && BothUp ->
+		if
+		:: other.reign > me.reign -> me.reign = other.reign; me.waitingOut = false; me.onWord = false; me.skipped = 0; me.blind = false
+		:: else
+		fi;
+		if
+		:: Rules(me.reign, 1 - _pid) -> lapse(_pid); floor = (_pid == EAST && asleep != 0 -> Term(me.reign) : floor)
+		:: else
+		fi;
+		me.known = Max(me.known, (Keeps(shared) -> other.known : 0)); me.told = Max(me.told, other.told); me.waiting = false;
+		printf("%d's directory hears the other\n", _pid)
+	}
+
+	// Leases and takeovers.
+	:: d_step { !me.holds && MayLease -> me.holds = true; printf("%d has a lease\n", _pid) }
+	:: d_step { !calm && me.holds -> lapse(_pid); printf("%d's lease lapses\n", _pid) }
+	:: d_step {
+		MayLease && !Ruling && takeovers < TAKEOVERS && (!calm || other.down) ->
+		printf("%d has the witness's vote\n", _pid);
+		takeovers++; me.alone = false; me.skipped = 0; decide()
+	}
+	:: d_step {
+		!calm && Up && other.down && !Ruling && !wordGiven && takeovers < TAKEOVERS ->
+		printf("%d is told that the other is down\n", _pid);
+		takeovers++; wordGiven = true; me.onWord = true; me.alone = true; me.skipped = !me.holds || other.reign > me.reign; decide()
+	}
+	:: d_step {
+		Keeps(retake) && Ripe && Ignored && me.known >= Term(me.shard) && me.holds && Term(me.reign) < 12 ->
+		printf("%d finds that its shard has ignored the takeover\n", _pid);
+		me.skipped = (Keeps(skip_again) -> me.skipped : 0); decide()
+	}
+	:: d_step {
+		!me.down && me.waitingOut ->
+		printf("%d's wait ends\n", _pid);
+		if
+		:: me.onWord || !Rules(other.reign, 1 - _pid) -> lapse(1 - _pid) // a ruler grants its own lease unless it is down
+		:: else
+		fi;
+		me.waitingOut = false; me.onWord = false
+	}
+	:: d_step {
+		!calm && Ripe && BothUp && Settled && me.shard == me.reign && other.reign == me.reign ->
+		me.reign++; me.skipped = 0;
+		printf("%d reinstates the other\n", _pid)
+	}
+
+	// Shards.
+	:: d_step {
+		Ripe && me.holds && me.reign > me.shard ->
+		me.epoch = me.epoch + (me.owner == _pid && Missed == 0 -> 0 : 1 + Missed); excused = excused || me.blind;
+		me.shard = me.reign; me.owner = _pid; stranded = stranded || _pid == WEST && asleep != 0;
+		printf("%d's shard takes over\n", _pid)
+	}
+	:: d_step {
+		BothUp && other.shard > me.shard ->
+		me.shard = other.shard; me.owner = other.owner; me.epoch = other.epoch;
+		printf("%d's shard rejoins\n", _pid)
+	}
+	:: d_step {
+		!calm && Up && me.holds && me.owner == _pid && Term(me.shard) >= Floor ->
+		printf("%d writes under epoch %d\n", _pid, me.epoch);
+		excused = excused || me.blind;
+		assert(excused || me.epoch > lastEpoch || me.epoch == lastEpoch && lastWriter == _pid);
+		lastEpoch = me.epoch; lastWriter = _pid
+	}
+
+	// The node that sleeps.
+	:: d_step {
+		!calm && _pid == EAST && takeovers == 0 && asleep == 0 && Up && me.holds && me.owner == EAST ->
+		asleep = Term(me.shard);
+		printf("a node of %d commits a write, and sleeps\n", _pid)
+	}
+	:: d_step {
+		_pid == EAST && asleep != 0 && stranded && !me.down && me.holds && asleep >= floor && Needs(same_lease, !lapsed) ->
+		printf("the node wakes, and acknowledges a stranded write\n");
+		assert(false)
+	}
+
+	// Faults. A region that died is one that froze.
+	:: d_step { !calm && !me.down && !me.onWord -> me.down = true; printf("%d freezes\n", _pid) }
+	:: d_step { !calm && me.down && !other.onWord -> me.down = false; printf("%d resumes\n", _pid) }
+	:: d_step {
+		!calm && forgotten == 0 && Ruling && me.shard == me.reign && Settled ->
+		printf("%d's directory loses its disks\n", _pid);
+		wordGiven = false; me.skipped = 0; forgotten = Term(me.shard); me.reign = FIRST; me.known = 0; me.told = 0; me.waiting = true; me.waitingOut = false; lapse(_pid)
+	}
+
+	// Progress.
+	:: d_step { !calm && MayLease && Ruling && other.down -> calm = true; printf("faults stop, with %d alone\n", _pid) }
+	:: d_step { timeout && !me.down && me.owner != _pid -> printf("the tenant has no writer\n"); assert(false) }
+	od
+}
