@@ -104,6 +104,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [What the models found](what-the-models-found.md): seven small models, and a mutant for each rule
 - [Reads between rivals](reads-between-rivals.md): when one region may answer for the other
 - [Bugs found by simulation](bugs-found-by-simulation.md): each with its seed, and those not mended
+- [Doubts from reading](doubts-from-reading.md): six suspicions about restarts and words, the bugs behind them, and two seeds that never recovered
 - [Bugs found on real processes](bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Taking things out](taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
 - [Planted bugs](planted-bugs.md): whether the tests can fail, and the nine that they first missed
