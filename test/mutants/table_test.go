@@ -653,6 +653,41 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAShardThatStaysStalledTriesOtherLeaders"},
 	},
 	{
+		"judge a node by its mean sync, which callers can raise",
+		[]edit{{"replica/slow.go", "ours := h.turnaround.quickest", "ours := h.turnaround.mean"}},
+		catcher{"internal/core/replica", "TestALeaderWhoseCoresAreFullKeepsItsGroups"},
+	},
+	{
+		"let a slow node go on leading",
+		[]edit{{"replica/handover.go", "slow: h.slow() && g.id != DirectoryGroup", "slow: false"}},
+		catcher{"internal/core/replica", "TestASlowNodeGivesUpEachLeadershipOnceAndLaterGetsItBack"},
+	},
+	{
+		"pass on groups that make every leader slow",
+		[]edit{{"replica/slow.go", "if g.candidateOn(from).slow {", "if false {"}},
+		catcher{"internal/core/replica", "TestLeadershipComesToRestUnderLoad"},
+	},
+	{
+		"let a node on its reserve go on leading",
+		[]edit{{"replica/handover.go", "diskFull: h.pressure.Load().OnReserve", "diskFull: false"}},
+		catcher{"internal/core/replica", "TestANodeOnItsReserveLeadsOnlyIfNoOtherCan"},
+	},
+	{
+		"take no notice of unanswered probes",
+		[]edit{{"mirror/reach.go", "count++", "count += 0"}},
+		catcher{"internal/core", "TestADirectorysLeaderWithABadLinkDoesNotCostItsRegionTheLease"},
+	},
+	{
+		"return leadership as readily every time",
+		[]edit{{"replica/handover.go", "g.returns+1, h.now", "0, h.now"}},
+		catcher{"internal/core/replica", "TestAFaultThatKeepsComingBackMovesLeadershipLessAndLess"},
+	},
+	{
+		"return leadership to a replica that is behind in applying",
+		[]edit{{"replica/handover.go", "lagging: g.applied.Index < g.fitness.commit", "lagging: false"}},
+		catcher{"internal/core/replica", "TestLeadershipDoesNotReturnToANodeThatIsBehindInApplying"},
+	},
+	{
 		"report no lag while the log is idle",
 		[]edit{{"mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
 		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
