@@ -64,7 +64,8 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
 - [What a read costs](what-a-read-costs.md): shared dictionaries, a larger cache, and an iterator that did not help
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers
-- [Following the load](following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell
+- [Following the load](following-the-load.md): leaderships that come to rest, and which shard leaves a busy cell (superseded by the next)
+- [Who leads a shard](who-leads.md): one policy in place of five rules, and why nothing moves for load
 - [What a node pays for size](what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000
 - [A full disk, and a small budget](a-full-disk-and-a-small-budget.md): a reserve to start in, and where 128 MiB went
 - [Shedding load](shedding-load.md): refusing early, at the expense of whoever floods

@@ -1,5 +1,7 @@
 # Following the load
 
+*Superseded by [Who leads a shard](who-leads.md). Shards no longer move for their load.*
+
 *2027-01-04.* At full size one cell saturated while others had room, and one node handed its shards over 108 times in one run.
 
 ## Leaderships that come to rest

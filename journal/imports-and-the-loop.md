@@ -40,6 +40,8 @@ A large far write takes a second round trip, so far writes' p99 is 153 ms during
 
 ## Three loops for a cell
 
+*This was [later removed](who-leads.md#nothing-moves-for-load).*
+
 [One node leads a whole cell](one-leader-a-cell.md), and its loop did about 2.3 times the work of a follower's. So when a leader's loop is over 60% busy for
 ten seconds while most of its cores are idle, the controller deals its shards out. Clients follow, since routes come from the placement.
 

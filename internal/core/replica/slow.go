@@ -18,7 +18,7 @@ const (
 	// A period with fewer syncs says nothing: the node is idle, or it is stalled and dealt with as such.
 	fewestSyncs  = 8
 	quietSyncing = 50 * time.Millisecond
-	// Slow is this much, and this many times a peer's.
+	// Slow is this much, and this many times a peer's mean.
 	slowSyncTime = 1500 * time.Microsecond
 	slowFactor   = 2.5
 	// A handover costs the group's writes more than a slow moment does, so slowness must last.
