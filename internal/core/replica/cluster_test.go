@@ -452,11 +452,11 @@ func (l *list) Changed(s Status) {
 	}
 }
 
-func (l *list) Extract(proposals []Proposal) (writes [][]byte, _ error) {
-	for _, p := range proposals {
-		writes = append(writes, p.Data)
+func (l *list) Extract(proposals []Proposal, yield func(int, []byte)) error {
+	for i, p := range proposals {
+		yield(i, p.Data)
 	}
-	return writes, nil
+	return nil
 }
 
 func (l *list) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {

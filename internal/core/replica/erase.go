@@ -41,8 +41,10 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	g.publish()
 
 	forked := g.log.head.Forked && !g.unplaced()
-	if !g.unplaced() {
+	if keepKeys {
 		g.log.keep(replaced, &fragment{slots: g.log.slots})
+	} else { // the next snapshot may need their room
+		g.log.head.Kept = keptFor(g.log.head.Kept, beyondGap, givenUp, overtaken)
 	}
 	keepHead := forked || len(g.log.head.Kept) > 0 && !g.unplaced()
 	g.log.erase(keepHead)

@@ -198,11 +198,13 @@ func (l *raftLog) adoptTerm(term uint64) {
 func (l *raftLog) saveHead() { l.store.writeHead(l) }
 
 // saveHeadWith also saves which members and which history the log belongs to. That is in the store, but a replica
-// that could not read it there would be taken for a stranger, and its log erased. Few heads have it, so it is written twice.
+// that could not read it there would be taken for a stranger, and its log erased. Few heads have it,
+// so it is written twice, a sector apart.
 func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage}
 	l.head.State = l.state
 	l.saveHead()
+	l.store.writePadding()
 	l.saveHead()
 	l.head.State = nil
 }

@@ -68,6 +68,7 @@ const (
 	// recordRetired has, in place of a group, the number of the last segment that is no longer needed.
 	recordRetired = 6
 	recordKept    = 7 // an entry that is no part of the log; see kept.go
+	recordPadding = 8
 )
 
 const (
@@ -148,6 +149,13 @@ func (s *logStore) writeEntryAs(kind uint64, id GroupID, e *raftpb.Entry, termBe
 func (s *logStore) writeHead(l *raftLog) {
 	s.kept[l.id] = l.head.Kept
 	s.record(recordHead, l.id, func(b []byte) []byte { return append(b, codec.Encode(l.head)...) })
+}
+
+// writePadding puts the next record in another sector than the last, unless segments are too small to afford that.
+func (s *logStore) writePadding() {
+	if s.segmentBytes >= 256*sectorBytes {
+		s.record(recordPadding, 0, func(b []byte) []byte { return append(b, make([]byte, sectorBytes)...) })
+	}
 }
 
 func (s *logStore) writeMark(kind uint64, id GroupID) {

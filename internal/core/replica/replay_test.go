@@ -175,19 +175,16 @@ func TestASegmentThatCannotBeDeletedCostsOnlyItsRoom(t *testing.T) {
 	}
 }
 
-func TestALogsLineageOutlivesAnyOneRecord(t *testing.T) {
-	for offset := 0; ; offset++ {
+func TestALogsLineageOutlivesAnyOneSector(t *testing.T) {
+	for sector := range 4 {
 		fs := memfs.New()
 		s, l := appendAtAStart(t, fs, 1, 1, 1)
-		from := int(s.segments[0].size)
 		l.saveHeadWith(&replicapb.Applied{Lineage: []uint32{7}})
-		if syncTestLog(t, s); from+offset == int(s.segments[0].size) {
-			return
-		}
+		syncTestLog(t, s)
 		data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
-		data[from+offset] ^= 1
+		clear(data[sector*sectorBytes:][:sectorBytes])
 		if _, l := restartTestLog(t, fs); lastMark(l.state.GetLineage()) != 7 {
-			t.Fatalf("with byte %d damaged, the lineage is %v", offset, l.state.GetLineage())
+			t.Fatalf("without sector %d, the lineage is %v", sector, l.state.GetLineage())
 		}
 	}
 }

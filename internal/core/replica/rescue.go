@@ -18,9 +18,9 @@ import (
 
 // Rescuer is a state machine that can take in writes which its log has lost.
 type Rescuer interface {
-	// Extract returns each client's write in a form that needs no other entry, or nil for a proposal that is none.
+	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
 	// It blocks, and may run beside any other method.
-	Extract(proposals []Proposal) (writes [][]byte, err error)
+	Extract(proposals []Proposal, yield func(proposal int, write []byte)) error
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
 	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
 	Rescue(writes [][]byte, done func(ok, hadFirst bool))
@@ -122,27 +122,26 @@ func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 // extractWrites returns the writes of each fragment that has any. It blocks.
 func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
+	type source struct {
+		fragment int
+		entry    *replicapb.Position
+	}
 	var proposals []Proposal
-	var given []*replicapb.GivenUp
-	for _, f := range fragments {
-		before := len(given)
+	var sources []source
+	for i, f := range fragments {
 		for _, e := range f.entries {
-			order := e.GetIndex() << placeBits
+			order, from := e.GetIndex()<<placeBits, source{i, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
 			yieldProposals(e, func(data []byte) bool {
-				proposals, order = append(proposals, Proposal{order, data}), order+1
-				given = append(given, &replicapb.GivenUp{Entry: &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}})
+				proposals, sources, order = append(proposals, Proposal{order, data}), append(sources, from), order+1
 				return true
 			})
 		}
-		unsent = append(unsent, given[before:])
 	}
-	writes, err := state.Extract(proposals)
-	for i, write := range writes {
-		given[i].Write = write
-	}
-	for i := range unsent {
-		unsent[i] = slices.DeleteFunc(slices.Clone(unsent[i]), func(w *replicapb.GivenUp) bool { return w.Write == nil })
-	}
+	unsent = make([][]*replicapb.GivenUp, len(fragments))
+	err = state.Extract(proposals, func(proposal int, write []byte) {
+		from := sources[proposal]
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write})
+	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }
 

@@ -30,27 +30,29 @@ const clockSlackMs = 60_000
 // isRescued reports whether an item was filed here, and not by a takeover.
 func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 
-// Extract implements replica.Rescuer. Each write is a Rescue.
-func (s *Shard) Extract(proposals []replica.Proposal) ([][]byte, error) {
+// Extract implements replica.Rescuer. Each write is an Item.
+func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
 	view := s.behind.Load()
 	if view.Account == nil {
-		return nil, errUnsettled
+		return errUnsettled
 	}
 	x := extraction{
 		source: source{keys: view.keys, from: s.group.Store()},
 		stored: map[packing.ID][]byte{}, parsed: map[packing.ID]*packing.Dictionary{},
 	}
-	rescues := make([]shardpb.Rescue, len(proposals))
+	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
+	items, unreadable := make([][]*shardpb.Item, len(proposals)), 0
 	for i, p := range proposals {
-		rescues[i].Items = x.itemsOf(p, s.region)
+		items[i] = x.itemsOf(p, s.region)
 	}
-	writes, unreadable := make([][]byte, len(proposals)), 0
-	for i := range rescues {
-		r, all := &rescues[i], len(rescues[i].Items)
-		if r.Items = slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return !x.unpackOps(item) }); len(r.Items) > 0 {
-			writes[i] = codec.Encode(r)
+	for i := range items {
+		for _, item := range items[i] {
+			if x.unpackOps(item) {
+				yield(i, codec.Encode(item))
+			} else {
+				unreadable++
+			}
 		}
-		unreadable += all - len(r.Items)
 	}
 	// A re-seed may bring a dictionary that is missing.
 	if s.ahead.Load().interruptions != view.interruptions || unreadable > 0 && (!view.Writable() || view.Regaining()) {
@@ -59,7 +61,7 @@ func (s *Shard) Extract(proposals []replica.Proposal) ([][]byte, error) {
 	if unreadable > 0 && x.err == nil {
 		s.m.Log().Error("writes that were given up cannot be unpacked, since their dictionary is lost", "shard", s.ID, "writes", unreadable)
 	}
-	return writes, x.err
+	return x.err
 }
 
 var errUnsettled = errors.New("the shard is being loaded or replaced")
@@ -141,7 +143,9 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	s.m.Go(func() {
 		read := s.look(func(r *reading) {
 			for _, write := range writes {
-				r.check(rescue.UnmarshalVT(write)) // decoding adds to what a message has
+				item := &shardpb.Item{}
+				r.check(item.UnmarshalVT(write))
+				rescue.Items = append(rescue.Items, item)
 			}
 			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
 				had := r.reachedOutbox(rescue.Items)
