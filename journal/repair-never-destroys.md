@@ -135,12 +135,8 @@ Independent damage hits different bytes of the three copies, so the replicas fir
 and a replica that cannot fill a gap sends those instead. Each disk salts its checksums, so only the asker's own can judge the result. That also means that the result is a record which this disk once held.
 Our first version kept only what lay between two intact records, and so missed an entry at the end of a segment.
 
-If that fails, a replica copies the later entries to a file in `given-up/` before it goes on. We thought of holding back the log's trimming instead, but all groups share the log, so the disk would fill.
-For the same reason a disk that refuses the file does not hold the shard up. The node keeps the entries in memory and tries again.
-
-This saves the bytes, and does not bring the writes back. We would next file them in the ledger, as stranded writes are: the leader would decode each entry that was given up, and propose
-its writes as ledger items, keyed by the entry's term and index so that three replicas file them once. They would be marked as having an unknown outcome, and an operator could replay them.
-Where the other region has the lost entry's writes, the shard should be re-seeded from there first, so that only what had not crossed the link is filed. Neither is built.
+If that failed, a replica at first copied the later entries to a file in `given-up/`, which saved the bytes and did not bring the writes back.
+[They now go to the ledger.](entries-that-leave-a-log.md)
 
 ## What larger sweeps found
 
@@ -154,7 +150,7 @@ Where the other region has the lost entry's writes, the shard should be re-seede
 | 9054 | A compaction deleted a segment's mirror while a snapshot was reading it | Mended |
 | 4442, 9422 | A node that was given one new replica lost the proof that its others were current, and then waited for an operator | Mended |
 | 20036 | A rewind started Raft with a commit index behind the checkpoint, and the node panicked | Mended |
-| 5554 | A rewind met an unreadable entry. The intact entries beyond it were then only in memory, apparently because their segments were being retired, and a kill lost them | **Open** |
+| 5554 | A rewind met an unreadable entry. The intact entries beyond it were then only in memory, apparently because their segments were being retired, and a kill lost them | [Mended](entries-that-leave-a-log.md) |
 | 7609 | Two replicas were erased, the third had a lost record, and a re-seed cannot pass one | **Open** |
 | 8016 | Only a node with a ruined store had the newest checkpoint, and its followers refuse its snapshot for ever | **Open** |
 
@@ -164,22 +160,12 @@ The race detector found a mistake of ours in the mirrors. Under it the in-memory
 
 ## What is left
 
-- A log's lineage may lie in just one record. If that is damaged while the store cannot be read, a whole replica could still be erased as a rival.
 - A snapshot stores a value that was written off as zeros, which destroys the receiver's remains of it.
-- An entry that cannot be put together from the three Raft logs, and is in no checkpoint, costs every later entry too, although those are intact. A loss window is reported, and they are kept in a file that no command reads yet. Nothing takes the write from the other region.
-  Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
-- Entries beyond a gap are copied only when they are given up. While a replica still waits for an answer, other groups' writes can trim their segments, and a crash then loses them on that node.
-  So does a restart while the disk has no room for the file.
+- What damage to the Raft log can still cost is listed [in its own entry](entries-that-leave-a-log.md#what-is-left).
 - A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, or if both copies of its index are damaged on all three, even in different pages.
   Nothing is deleted then, but nothing merges the three. [An operator can have it re-seeded](../docs/runbooks/damaged-data.md), which gives up the writes that had not crossed the link.
 - It stops too if its only sound replicas have been erased for missing restarts and the log has been trimmed, and a rejoin stops if a stranded entry is lost on all three.
 - A replica whose index is damaged in both copies does not supply the values that only that part of the index locates.
 - The search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
 - A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
-- Entries at the end of a log that cannot be read at one start never return to that log. Later starts offer them to fill another replica's gap, but only if the group's log has
-  not changed since and has no later gap. So they are lost if no other node has them, or a later entry, intact. A last segment that reads without error and has no intact record is deleted.
-- If all of a shard's store files are gone on a node, or both its manifests are stale, the store is too old for the Raft log, and the start drops that log. The node still offers its entries to fill other replicas' gaps,
-  but only until it stops again, and they do not count in an election. So an entry is still lost if no other replica has it, or a later one, intact, or if the node restarts before the other has asked.
-- A node stops if it cannot delete a damaged segment of its log, once it no longer needs it.
-- A damaged end of the Raft log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.

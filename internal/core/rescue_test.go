@@ -32,6 +32,8 @@ func (c *cluster) wantLedger(want string) []*pb.StrandedWrite {
 			got = append(got, fmt.Sprintf("%s:%s", name, item.State.Name()))
 		}
 		equal(c, "the ledger of "+region.Name(), strings.Join(got, " "), want)
+		status := c.status(region)
+		equal(c, "the count of open items", int(status.StrandedOpen+status.CreationsOpen), strings.Count(want, ":open"))
 	}
 	return c.ledger(east)
 }

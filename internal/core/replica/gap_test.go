@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -100,6 +101,22 @@ func TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem(t *testing.T) {
 	c.wantRescued(nil)
 }
 
+// restartUntilRetired starts a node by itself so often that it retires all the segments that it has now. Each start begins one.
+func (c *cluster) restartUntilRetired(n *node) {
+	c.t.Helper()
+	var last, oldest uint32
+	for range 2 * mostSegments {
+		c.start(n)
+		n.m.Post(func() { n.host.syncer.request(); n.host.turnSoon() })
+		c.Run(300 * time.Millisecond)
+		last, oldest = cmp.Or(last, n.host.logs.written.segment), n.host.logs.segments[0].number
+		c.kill(n)
+	}
+	if oldest <= last+spareSegments {
+		c.t.Fatalf("the log still begins at segment %d", oldest)
+	}
+}
+
 // Only a has the last entries. They lie beyond a gap that only b can fill, and b is away while a's segments are retired.
 func TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess(t *testing.T) {
 	c := running(t, 3, 1)
@@ -114,16 +131,12 @@ func TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess(t *testing.T) {
 	c.kill(a, b)
 	b.disk = old
 	a.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
-	for range 2 * mostSegments { // each start begins one
-		c.start(a)
-		c.Run(300 * time.Millisecond)
-		c.kill(a)
-	}
+	c.restartUntilRetired(a)
 	c.start(c.nodes...)
 	c.mended()
 }
 
-// Only a's log has one of the entries, its store is gone, and it starts twice before b asks.
+// Only a's log has one of the entries, its store is gone, and it restarts many times before b asks.
 func TestALogThatItsStoreIsTooOldForFillsGapsAfterARestart(t *testing.T) {
 	c := stored(t, 1)
 	a := c.node("a")
@@ -138,11 +151,7 @@ func TestALogThatItsStoreIsTooOldForFillsGapsAfterARestart(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.spoilValue(c.node("b"), logFolder, 0, place)
-		for range 2 * mostSegments {
-			c.start(a)
-			c.Run(300 * time.Millisecond)
-			c.kill(a)
-		}
+		c.restartUntilRetired(a)
 	})
 	c.heal()
 	c.mended()

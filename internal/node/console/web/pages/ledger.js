@@ -62,9 +62,10 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
 }
 
 /** Says what a replay of an open item would meet. */
-function prospect({ kind, conflict, conflict_key: key, before_unknown }, earlier) {
+function prospect({ kind, conflict, conflict_key: key, before_unknown, outcome_unknown }, earlier) {
   if (kind === 'creation') return conflict ? 'The name has since been created with another home.' : 'A replay creates the tenant again.';
   if (conflict === 'earlier' && !key) return 'Its tenant’s creation was stranded too: decide on that first.';
+  if (conflict === 'unknown' && outcome_unknown) return 'It was rescued from a damaged log, and its client may have been refused.';
   const awaited = earlier.find(each => each.state === 'open' && each.ops.some(op => op.key === key));
   return {
     written: 'Changed since: a replay would overwrite that.',

@@ -1,0 +1,64 @@
+# Entries that leave a log
+
+2027-01-05
+
+## The problem
+
+[Repair never destroys](repair-never-destroys.md) held for the store, and not yet for the Raft log. A review on real processes showed two things.
+
+- With the same bit wrong in one entry on a region's three logs, the 40 acknowledged writes after it were out of reach, although they were intact on three disks. They went to a file that nothing read.
+- An entry could leave a log in four ways, and each had a keeper of its own: fragments that could not be joined, a log whose store was too old, an erased log, and that file. Three of the four lived in memory.
+  So each had a hole: the next stop forgot them, or other groups' writes trimmed their segments. Seed 1021005554 of `29e1bb8` lost writes through one of these.
+
+## One rule for keeping them
+
+An entry that leaves a log stays where it is on the disk, and can be asked for, until its replica is sound. We weighed four ways to make that so, and built only the last.
+
+| Way | Why not, or why |
+|---|---|
+| Trim nothing while a replica is unsound | All groups share the log, so one stuck replica fills the disk. A budget would bring the hole back |
+| Write the entries again at the end of the log before each trim | An erased log can be as long as the whole log, and would be copied again at every trim |
+| Copy them to a file | It needs room just when a disk may have none, and a second format with a second reader |
+| **List their stretch of the log in the group's head, and skip those segments when trimming** | It writes a few bytes, a restart forgets nothing, and a stuck replica holds only the segments that it held when it got stuck |
+
+Nothing but the list is in memory. A worker reads the stretches for whoever asks: a replica with a gap, the search for a damaged value, a start, or the ledger.
+
+The numbers of the segment files may now have holes. A start tells a hole from a deleted file by the records that say what was retired. That also let a node go on when it cannot delete a segment.
+A last segment with no record used to be deleted, although it may only have read as zeros. Each segment's first record now names the last one before it that had any record, so the empty one can stay.
+
+We thought of naming entries by a chain of checksums, as values are named, so that any copy of any history could answer. Every slot, base and snapshot would have to carry one. A stretch has its history's lineage instead.
+
+## The writes beyond a lost entry
+
+They cannot be applied, since a condition or a quota in any of them may have depended on the lost entry. Executing them anyway could put in force a write whose client was refused.
+What had crossed the link needed no new mechanism: the shard finds that its peer has more of its log than it has, and is re-seeded. The rest goes to the ledger, where an operator decides.
+
+Each replica sends the leader the writes that it gave up, and keeps their segments until the leader has committed them. The hard part was to file only what is really lost, and only once.
+
+- **The group may have the entries,** in another replica's checkpoint. The applied state therefore remembers where each of its last 32 terms ended.
+- **The other region may have sent them back.** A command has no offset, but its entry of the outbox has the command's time, tenant, key and fingerprint. The outbox is a prefix, so all before the last match is settled, refusals included.
+  That is why the writes go newest first.
+- **Three replicas send the same writes, again after each restart.** An item is known by its time and its content.
+- **The documents are compressed with a dictionary that may have been given up too,** so the sender unpacks them. A dictionary is now proposed twice, or losing that one entry would cost every later write.
+- **Both regions may each have lost an entry.** Our first version skipped the other region's batches, since that region sends them again. But a write in West's lost entry may be intact only in a batch beyond East's gap.
+  Such writes are now filed too, once it is plain that they will not come again.
+
+An item cannot have the token that its client was given, since the offset in that depended on the lost entry. The token is answered `lost`, and the item is found by its tenant and its key.
+
+## Smaller mends
+
+- A log's lineage lay in one record. It is now written twice, a sector apart, and again whenever it changes. Writing it twice at first made an idle node with 30 groups and tiny segments trim its log for ever,
+  since the heads of one trim counted toward the next. They no longer count.
+- A replica whose state can be read again stops Raft until it has rewound. It used to let Raft lower the commit index meanwhile, and then raise it a second time.
+
+SWEEPS
+
+## What is left
+
+- The writes in an entry that is damaged in all three logs are lost, unless a checkpoint or the other region has them, or the three copies can be put together. One entry holds all the writes of one round of Raft. A loss window is reported.
+  Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
+- Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.
+- A write may be filed although it is in force: if the outbox has been trimmed past it, if leaders' clocks differed by over a minute, or if an operator vouched for the region while the other had the write.
+- A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
+- What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
+- A replica that was away while an operator vouched for the others is erased when it returns. Its log is searched for damaged values until it has caught up, but its writes are not filed.
