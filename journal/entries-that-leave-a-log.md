@@ -37,7 +37,8 @@ Each replica sends the leader the writes that it gave up, and keeps their segmen
 
 - **The group may have the entries,** in another replica's checkpoint. The applied state therefore remembers where each of its last 32 terms ended.
 - **The other region may have sent them back.** A command has no offset, but its entry of the outbox has the command's time, tenant, key and fingerprint. The outbox is a prefix, so all before the last match is settled, refusals included.
-  That is why the writes go newest first.
+  That is why the writes go newest first. Our first version only searched the outbox, which keeps five minutes. On real processes it filed 1,001 records that were in force,
+  and a forced replay would have rolled them back. So each span of a log now names the last write before it, and spans outlive their entries.
 - **Three replicas send the same writes, again after each restart.** An item is known by its time and its content.
 - **The documents are compressed with a dictionary that may have been given up too,** so the sender unpacks them. A dictionary is now proposed twice, or losing that one entry would cost every later write.
 - **Both regions may each have lost an entry.** Our first version skipped the other region's batches, since that region sends them again. But a write in West's lost entry may be intact only in a batch beyond East's gap.
@@ -51,14 +52,12 @@ An item cannot have the token that its client was given, since the offset in tha
   since the heads of one trim counted toward the next. They no longer count.
 - A replica whose state can be read again stops Raft until it has rewound. It used to let Raft lower the commit index meanwhile, and then raise it a second time.
 
-SWEEPS
-
 ## What is left
 
 - The writes in an entry that is damaged in all three logs are lost, unless a checkpoint or the other region has them, or the three copies can be put together. One entry holds all the writes of one round of Raft. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
 - Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.
-- A write may be filed although it is in force: if the outbox has been trimmed past it, if leaders' clocks differed by over a minute, or if an operator vouched for the region while the other had the write.
+- A write may be filed although it is in force: if the outbox has been trimmed past it and the last write that survived is not among the same run of entries, or if an operator vouched for the region while the other had the write.
 - A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
 - What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
 - A replica that was away while an operator vouched for the others is erased when it returns. Its log is searched for damaged values until it has caught up, but its writes are not filed.

@@ -172,3 +172,18 @@ func TestAWriteSurvivesALostEntryInEachRegion(t *testing.T) {
 	}
 	equal(c, "the count of writes", c.tenant(east, "zeta").Seq+c.tenant(east, "acme").Seq, 4)
 }
+
+func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed(t *testing.T) {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes, c.LogRetention = 1, 64<<20, time.Second })
+	c.create("acme", east)
+	c.checkpoint()
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
+	c.must(east, put("acme", "crossed", `1`, ""))
+	c.converge()
+	c.Run(5 * time.Second)
+	c.cut()
+	c.must(east, put("acme", "a", `2`, ""))
+	c.loseEntry(east, "lost")
+	c.heal()
+	c.wantLedger("a:open")
+}

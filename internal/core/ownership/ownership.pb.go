@@ -93,7 +93,9 @@ type Log struct {
 	Spans      []*Span      `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	Strandings []*Stranding `protobuf:"bytes,4,rep,name=strandings,proto3" json:"strandings,omitempty"`
 	// The count of doubts that the epochs of its region's tenants allow for, as of its last entry.
-	Doubts        uint64 `protobuf:"varint,10,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts uint64 `protobuf:"varint,10,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// Identifies the request that made its last write.
+	LastRequest   uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *Log) GetDoubts() uint64 {
 	return 0
 }
 
+func (x *Log) GetLastRequest() uint64 {
+	if x != nil {
+		return x.LastRequest
+	}
+	return 0
+}
+
 // Span is a run of entries written under one incarnation and one term.
 type Span struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -170,7 +179,9 @@ type Span struct {
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Signs the tokens of its entries. No client ever sees it.
-	TokenKey      []byte `protobuf:"bytes,4,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	TokenKey []byte `protobuf:"bytes,4,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// The log's last request as the span began. If entries were lost, that is the last write that survived.
+	AfterRequest  uint64 `protobuf:"fixed64,11,opt,name=after_request,json=afterRequest,proto3" json:"after_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +242,13 @@ func (x *Span) GetTokenKey() []byte {
 		return x.TokenKey
 	}
 	return nil
+}
+
+func (x *Span) GetAfterRequest() uint64 {
+	if x != nil {
+		return x.AfterRequest
+	}
+	return 0
 }
 
 // Stranding is a run of entries, of one incarnation, that a takeover cut off.
@@ -536,7 +554,7 @@ var File_internal_core_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xb8\x01\n" +
+	"'internal/core/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xdb\x01\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
@@ -545,12 +563,14 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"strandings\x18\x04 \x03(\v2\x1d.homeport.ownership.StrandingR\n" +
 	"strandings\x12\x16\n" +
 	"\x06doubts\x18\n" +
-	" \x01(\x04R\x06doubts\"o\n" +
+	" \x01(\x04R\x06doubts\x12!\n" +
+	"\flast_request\x18\v \x01(\x06R\vlastRequest\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\"\xe8\x01\n" +
+	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12#\n" +
+	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xe8\x01\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +

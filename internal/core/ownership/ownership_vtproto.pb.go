@@ -29,6 +29,7 @@ func (m *Log) CloneVT() *Log {
 	r.Trimmed = m.Trimmed
 	r.End = m.End
 	r.Doubts = m.Doubts
+	r.LastRequest = m.LastRequest
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -62,6 +63,7 @@ func (m *Span) CloneVT() *Span {
 	r.First = m.First
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
+	r.AfterRequest = m.AfterRequest
 	if rhs := m.TokenKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -166,6 +168,12 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastRequest))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.Doubts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
 		i--
@@ -237,6 +245,12 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterRequest))
+		i--
+		dAtA[i] = 0x59
 	}
 	if len(m.TokenKey) > 0 {
 		i -= len(m.TokenKey)
@@ -532,6 +546,9 @@ func (m *Log) SizeVT() (n int) {
 	if m.Doubts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubts))
 	}
+	if m.LastRequest != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -554,6 +571,9 @@ func (m *Span) SizeVT() (n int) {
 	l = len(m.TokenKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AfterRequest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -813,6 +833,16 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
+			}
+			m.LastRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -946,6 +976,16 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 				m.TokenKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRequest", wireType)
+			}
+			m.AfterRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1739,6 +1779,16 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
+			}
+			m.LastRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1869,6 +1919,16 @@ func (m *Span) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TokenKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterRequest", wireType)
+			}
+			m.AfterRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,8 +49,13 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 	log := c.account.Log(origin)
 	log.End++
 	if e.Incarnation != 0 {
-		log.Spans = append(log.Spans, &ownership.Span{First: log.End, Incarnation: e.Incarnation, Term: e.Term, TokenKey: bytes.Clone(e.TokenKey)})
+		log.Spans = append(log.Spans, &ownership.Span{
+			First: log.End, Incarnation: e.Incarnation, Term: e.Term, TokenKey: bytes.Clone(e.TokenKey), AfterRequest: log.LastRequest,
+		})
 		c.restated = true
+	}
+	if e.Kind == shardpb.Kind_KIND_WRITE {
+		log.LastRequest = requestOf(e)
 	}
 	if origin == c.here {
 		c.add(&c.tails.outbox, log.End, raw)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/packing"
@@ -177,21 +179,15 @@ func (v *view) mayYetArrive(item *shardpb.Item) bool {
 	return v.Regaining() || v.CutOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
 }
 
-// request is what a command and the entry that it made have in common.
-type request struct {
-	unixMs      int64
-	tenant, key string
-	fingerprint uint64
-}
-
-func requestOf(e *shardpb.Entry) request {
-	return request{e.UnixMs, e.Tenant, e.IdempotencyKey, e.Fingerprint}
+// requestOf returns a hash of what a command and the entry that it made have in common.
+func requestOf(e *shardpb.Entry) uint64 {
+	return xxh3.HashStringSeed(e.Tenant, xxh3.HashStringSeed(e.IdempotencyKey, e.Fingerprint^uint64(e.UnixMs)))
 }
 
 // reachedOutbox counts the items up to the last write that the outbox has. The outbox is a prefix of what was
 // accepted, so any of those that it lacks was refused.
 func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
-	made, log := map[request]int{}, r.view.Outbox
+	made, log := map[uint64]int{}, r.view.Outbox
 	since, until := items[0].Write.UnixMs-clockSlackMs, items[len(items)-1].Write.UnixMs+clockSlackMs
 	for last, older := log.End, false; last > log.Trimmed && !older && r.err == nil; {
 		first := last - min(last-log.Trimmed, UndoStepEntries) + 1
@@ -210,6 +206,9 @@ func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
 			next += uint64(len(entries))
 		}
 		last = first - 1
+	}
+	for _, span := range log.Spans { // they outlive the entries
+		made[span.AfterRequest] = max(made[span.AfterRequest], 1)
 	}
 	for i, item := range items {
 		if q := requestOf(item.Write); made[q] > 0 {

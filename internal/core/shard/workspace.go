@@ -79,6 +79,7 @@ func (s *Shard) adoptState(restated bool) {
 	}
 	a := s.state.Account
 	a.Outbox.End, a.Inbox.End, a.UndoFloor = from.Account.Outbox.End, from.Account.Inbox.End, from.Account.UndoFloor
+	a.Outbox.LastRequest, a.Inbox.LastRequest = from.Account.Outbox.LastRequest, from.Account.Inbox.LastRequest
 	s.state.OwedBytes = from.OwedBytes
 	if testing.Testing() && !proto.Equal(s.state, from) {
 		panic(fmt.Sprintf("a command changed the state and did not set restated:\n%v\n%v", s.state, from))
