@@ -67,9 +67,12 @@ func (c *checker) sortByTenant() {
 	tenantOfItem := map[string]*tenant{}
 	for _, item := range final.ledger {
 		t := c.tenant(item.Tenant)
-		if item.IsCreation() {
+		switch {
+		case item.IsCreation():
 			t.creations = append(t.creations, item)
-		} else {
+		case item.OutcomeUnknown:
+			t.requests = append(t.requests, item)
+		default:
 			t.ledger = append(t.ledger, item)
 		}
 		tenantOfItem[item.Id] = t

@@ -54,6 +54,10 @@ func TestAllowed(t *testing.T) {
 			s.commit(pb.West, "", put("b", ""), unknown())
 			s.survives(put("b", ""))
 		},
+		"an unknown outcome after a loss of disks": func(s *story) {
+			s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
+			s.fault(LostDisks, "west")
+		},
 		"a late answer under the old epoch": func(s *story) { s.a3.End = s.now },
 		"an old epoch after a false word": func(s *story) {
 			s.fault(FalseWord, "")
@@ -194,6 +198,15 @@ var violations = []struct {
 		s.strandsInWest("k5", "3", discarded, 0)
 		s.resolve(&pb.ResolveRequest{Discard: true}, discarded)
 		s.ledgerSays(discarded)
+	}},
+	{ruleLedger, "an outcome is unknown for no reason", func(s *story) { s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN) }},
+	{ruleAsked, "the ledger has a request that nobody sent", func(s *story) {
+		s.filesRequest("6", pb.StrandedState_STRANDED_STATE_OPEN)
+		s.fault(LostDisks, "west")
+	}},
+	{ruleResolution, "a request is replayed without force", func(s *story) {
+		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_REPLAYED)
+		s.fault(LostDisks, "west")
 	}},
 	{ruleTenantKept, "a tenant vanishes", func(s *story) {
 		s.call(pb.East, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "gone"}}}, s.Calls[0].Response)

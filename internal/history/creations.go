@@ -22,7 +22,7 @@ func (t *tenant) checkCreation() {
 
 func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 	creates := func(call *Call) bool {
-		return call.Request.GetCreateTenant().GetHome() == item.Home && !call.NotApplied()
+		return call.Request.GetCreateTenant().GetHome() == item.Home && (!call.NotApplied() || item.OutcomeUnknown && t.disksLostSince(call.Start))
 	}
 	replays := func(call *Call) bool { return !call.Request.GetResolve().Discard && !call.NotApplied() }
 	discardedAlike := func(other *pb.StrandedWrite) bool { return other.Home == item.Home && t.mayBeDiscarded(other) }

@@ -155,8 +155,9 @@ func (c *checker) checkTakeovers() {
 			c.violate(ruleLoss, "a loss window ends before it begins", loss)
 		}
 	}
-	filedWrites := len(slices.DeleteFunc(slices.Clone(final.ledger), (*pb.StrandedWrite).IsCreation))
-	if filedCreations := len(final.ledger) - filedWrites; writes != uint64(filedWrites) || creations != uint64(filedCreations) {
+	stranded := slices.DeleteFunc(slices.Clone(final.ledger), (*pb.StrandedWrite).GetOutcomeUnknown)
+	filedWrites := len(slices.DeleteFunc(slices.Clone(stranded), (*pb.StrandedWrite).IsCreation))
+	if filedCreations := len(stranded) - filedWrites; writes != uint64(filedWrites) || creations != uint64(filedCreations) {
 		c.violate(ruleLedger, fmt.Sprintf("the ledger has %d writes and %d creations, and the takeovers count %d and %d",
 			filedWrites, filedCreations, writes, creations), evidence...)
 	}

@@ -42,6 +42,7 @@ func (in *intent) open() bool {
 // Otherwise the content does, unless it is not unique, as with deletes.
 func (t *tenant) matchIntents() {
 	byContent, byCall := t.gatherIntents()
+	t.matchRequests(byContent)
 	var unmatched []*write
 	for _, w := range t.writes { // the ledger's come first, so that replays are known in time
 		candidates := byContent[contentOf(w.ops)]
@@ -86,6 +87,28 @@ func (t *tenant) gatherIntents() (byContent map[string][]*intent, byCall map[*Ca
 		byCall[call] = in
 	}
 	return byContent, byCall
+}
+
+// matchRequests judges the items whose outcome is unknown. None counts as an acknowledged write's survival. Its write may
+// have survived too, so a replay, which must be forced, may account for one write more.
+func (t *tenant) matchRequests(byContent map[string][]*intent) {
+	for _, item := range t.requests {
+		content := contentOf(opsOf(item))
+		i := slices.IndexFunc(byContent[content], func(in *intent) bool { return in.key == item.IdempotencyKey && len(in.attempts) > 0 })
+		if i < 0 {
+			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
+			continue
+		}
+		if !t.disksLostSince(byContent[content][i].attempts[0].Start) {
+			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost since it was sent", item)
+		}
+		forced := slices.DeleteFunc(t.replaysOf(&write{item: item}), func(c *Call) bool { return !c.Request.GetResolve().Force })
+		if len(forced) > 0 {
+			byContent[content] = append(byContent[content], &intent{key: item.IdempotencyKey, replays: forced})
+		} else if item.State == pb.StrandedState_STRANDED_STATE_REPLAYED {
+			t.violate(ruleResolution, "an item whose outcome is unknown was replayed without force", item)
+		}
+	}
 }
 
 func (t *tenant) replaysOf(w *write) []*Call {

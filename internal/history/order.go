@@ -14,6 +14,7 @@ type tenant struct {
 	calls     []*Call    // by start
 	logged    []*pb.LogEntry
 	ledger    []*pb.StrandedWrite // its writes
+	requests  []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
 	creations []*pb.StrandedWrite // the rest of its items
 	resolves  map[string][]*Call  // by ledger id
 
@@ -52,17 +53,20 @@ func (t *tenant) newWrite(epoch, seq uint64, ops []*pb.Op, f fate) *write {
 	return w
 }
 
+func opsOf(item *pb.StrandedWrite) (ops []*pb.Op) {
+	for _, op := range item.Ops {
+		ops = append(ops, &pb.Op{Key: op.Key, Value: op.Value})
+	}
+	return ops
+}
+
 func (t *tenant) placeLedger() {
 	for _, item := range t.ledger {
 		if twin := t.tokens[item.Token]; twin != nil {
 			t.violate(ruleLedger, "a write is in the ledger twice", twin, item)
 			continue
 		}
-		var ops []*pb.Op
-		for _, op := range item.Ops {
-			ops = append(ops, &pb.Op{Key: op.Key, Value: op.Value})
-		}
-		w := t.newWrite(item.Epoch, item.Seq, ops, stranded)
+		w := t.newWrite(item.Epoch, item.Seq, opsOf(item), stranded)
 		w.item, t.tokens[item.Token] = item, w
 		t.Stranded++
 	}

@@ -140,6 +140,17 @@ func (s *story) strandsInWest(key, value string, state pb.StrandedState, conflic
 	})
 }
 
+// filesRequest sends a write that is refused, and has the ledger list one of some value with an unknown outcome.
+func (s *story) filesRequest(value string, state pb.StrandedState) {
+	s.commit(pb.West, "k5", put("c", "5"), refused(pb.Code_CODE_QUOTA_EXCEEDED))
+	s.inBoth(func(e *ending) {
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "request", Tenant: "shop", Epoch: 2, IdempotencyKey: "k5", State: state, OutcomeUnknown: true,
+			Ops: []*pb.StrandedOp{{Key: "c", Value: []byte(value)}},
+		})
+	})
+}
+
 // replaysBeforeStrandedDelete strands a delete of a, and then has a=3 replayed. The delete is listed with that conflict.
 func (s *story) replaysBeforeStrandedDelete(conflict pb.StrandedConflict) {
 	s.commit(pb.West, "k5", put("a", ""), acknowledged(2, 5))
