@@ -45,6 +45,11 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 	l, reader := g.log, g.host.logs.reader()
 	onDisk, inMemory := slices.Clone(l.slots[:len(l.slots)-len(l.recent)]), slices.Clone(l.recent)
 	kept := l.keptEntries(replaced, beyondGap, givenUp, overtaken)
+	// Entries that have been trimmed, or cut off by a snapshot, stay on the disk for as long as other groups need their segments.
+	trimmed := &replicapb.Kept{From: location{segment: l.store.segments[0].number}.position(), To: l.store.written.position()}
+	if len(onDisk) > 0 {
+		trimmed.To = onDisk[0].at.position()
+	}
 	return func(yield func([]byte) bool) {
 		defer func() { _ = reader.close() }()
 		for _, e := range inMemory {
@@ -57,13 +62,14 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 				return
 			}
 		}
+		stops := func(e *raftpb.Entry) bool { return !yieldProposals(e, yield) }
 		for _, found := range kept {
-			for _, e := range entriesOf(found) {
-				if !yieldProposals(e, yield) {
-					return
-				}
+			if slices.ContainsFunc(entriesOf(found), stops) {
+				return
 			}
 		}
+		found, _ := reader.readKept(g.id, trimmed)
+		_ = slices.ContainsFunc(entriesOf(found), stops)
 	}
 }
 

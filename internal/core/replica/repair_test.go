@@ -425,6 +425,17 @@ func TestAValueThatIsDamagedInEveryStoreComesFromTheLog(t *testing.T) {
 	c.mended()
 }
 
+// A power loss can leave a segment in place whose entries have all been trimmed.
+func TestAValueComesFromAnEntryThatIsTrimmedAndStillOnTheDisk(t *testing.T) {
+	c := stored(t, 1)
+	for _, n := range c.nodes {
+		g := n.lists[0].group
+		n.m.Post(func() { g.log.truncateThrough(n.host.logs.written.segment) })
+		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
+	}
+	c.mended()
+}
+
 // The others are slow to say that they lack the value, and meanwhile there are writes enough to trim the log several times.
 func TestALogIsKeptUntilItHasBeenSearched(t *testing.T) {
 	c := stored(t, 1)

@@ -23,20 +23,22 @@ import (
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
 func Rebuild(id replica.GroupID, store keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
 	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &keyspace.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
+	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
 	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
 	for i, d := range damage {
+		if len(d.Key) > len(r.prefix) {
+			r.places[string(r.portable(d.Key))] = i
+		}
 		values[i], r.sites = bytes.Clone(d.Remains), nil
 		r.findSites(d.Key, values[i])
 		sites[i] = r.sites
 	}
-	if len(r.bySize) > 0 {
-		for proposal := range proposals {
-			r.offerProposal(proposal)
-		}
+	for proposal := range proposals {
+		r.offerProposal(proposal)
 	}
 	for i, d := range damage {
-		if !restore(values[i], sites[i], d.Checksum) {
-			values[i] = nil
+		if r.whole[i] != nil || !restore(values[i], sites[i], d.Checksum) {
+			values[i] = r.whole[i]
 		}
 	}
 	return values
@@ -69,6 +71,11 @@ type rebuilding struct {
 	store  keyspace.Reader // A damaged run may have other documents whole, so this gives remains too.
 	sites  []*documentSite // of the value that is being taken apart
 	bySize map[int][]*documentSite
+
+	// A piece of a re-seed has whole values.
+	damage []*engine.Damage
+	places map[string]int // in the damage, by portable key
+	whole  [][]byte
 }
 
 // findSites takes a damaged value apart as far as it can, and offers each site what the store has for it.
@@ -186,6 +193,13 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	}
 	for _, e := range command.GetSalvage().GetEntries() {
 		r.offerEntry(e)
+	}
+	if seed := command.GetSeed(); seed != nil && wellFormed(seed) {
+		for i, portable := range seed.Keys {
+			if place, damaged := r.places[string(portable)]; damaged && engine.ChecksumOf(seed.Values[i]) == r.damage[place].Checksum {
+				r.whole[place] = bytes.Clone(seed.Values[i])
+			}
+		}
 	}
 }
 

@@ -66,3 +66,10 @@ func TestAnItemOfTheLedgerIsRebuiltFromItsEntry(t *testing.T) {
 	b.Commit()
 	checkRebuilt(t, l, l.keys.item([]byte("name")), codec.Encode(&shardpb.Item{Write: write, Origin: pb.East, Offset: 1}))
 }
+
+func TestAValueIsTakenFromTheReseedThatBroughtIt(t *testing.T) {
+	l := startLone(t, pb.East, loneMemoryBytes)
+	key, value := l.keys.record("shop", "a"), record{origin: pb.West, packed: []byte("a sound document")}.appendTo(nil)
+	seed := &shardpb.Seed{Keys: [][]byte{l.keys.portable(key)}, Values: [][]byte{value}}
+	checkRebuilt(t, l, key, value, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: seed}})
+}
