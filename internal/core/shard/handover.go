@@ -105,12 +105,12 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 }
 
 func (c *change) plan(m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
-	names := slices.Compact(slices.Sorted(slices.Values(m.Tenants)))
+	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
 	if m.Failback {
-		names = c.tenantNames()
+		tenants = c.allTenants()
 	}
-	for _, name := range names {
-		switch t := c.current(name); {
+	for _, t := range tenants {
+		switch name := t.name; {
 		case m.Failback && (t.home != m.To || t.owner != c.here):
 		case !t.exists():
 			return nil, noSuchTenant(name)

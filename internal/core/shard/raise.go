@@ -23,7 +23,7 @@ func (r *row) raisedEpoch(doubts uint64) uint64 {
 // raiseForDoubts raises every tenant that this region owns.
 func (c *change) raiseForDoubts(doubts uint64) {
 	if doubts > c.account.Outbox.Doubts && c.account.Writable() {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: c.raises(c.tenantNames(), doubts), Doubts: doubts})
+		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: c.raises(c.allTenants(), doubts), Doubts: doubts})
 	}
 }
 
@@ -34,14 +34,14 @@ func (c *change) raiseArrivals(e *shardpb.Entry) {
 	for _, h := range e.Handovers {
 		names = append(names, h.Tenant)
 	}
-	if raises := c.raises(names, c.account.Outbox.Doubts); len(raises) > 0 && c.account.Writable() {
+	if raises := c.raises(c.rowsOf(names...), c.account.Outbox.Doubts); len(raises) > 0 && c.account.Writable() {
 		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
 	}
 }
 
-func (c *change) raises(names []string, doubts uint64) (raises []*shardpb.Handover) {
-	for _, name := range names {
-		if t := c.current(name); t.owner == c.here && name != unborn && t.raisedEpoch(doubts) > t.epoch {
+func (c *change) raises(tenants []namedRow, doubts uint64) (raises []*shardpb.Handover) {
+	for _, t := range tenants {
+		if name := t.name; t.owner == c.here && name != unborn && t.raisedEpoch(doubts) > t.epoch {
 			raises = append(raises, t.handOver(name, t.home, c.here, t.raisedEpoch(doubts)))
 		}
 	}

@@ -121,8 +121,8 @@ func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindo
 	c.state.Alarm, c.state.Loss = "", nil
 	c.confirm()
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss, Doubts: a.Outbox.Doubts}
-	for _, name := range c.tenantNames() {
-		if t := c.current(name); t.owner != c.here || wasDeposed {
+	for _, t := range c.allTenants() {
+		if name := t.name; t.owner != c.here || wasDeposed {
 			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.Doubts)+missed, c.undoneEpoch(name)), c.here)
 			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
 		}

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -123,22 +124,34 @@ func (c *change) authority(name string) *row {
 	return c.current(unborn)
 }
 
-// tenantNames returns the tenants that exist, the unborn included, in order.
-func (c *change) tenantNames() []string {
-	names := []string{unborn}
+// namedRow is a tenant as the batch under way sees it.
+type namedRow struct {
+	name string
+	*row
+}
+
+func (c *change) rowsOf(names ...string) (tenants []namedRow) {
+	for _, name := range names {
+		tenants = append(tenants, namedRow{name, c.current(name)})
+	}
+	return tenants
+}
+
+// allTenants returns the tenants that exist, the unborn included, in order. It leaves the cache as it is.
+func (c *change) allTenants() []namedRow {
+	tenants := slices.Grow(c.rowsOf(unborn), len(c.drafts)+c.census.all+1)
+	for _, t := range c.drafts {
+		tenants = append(tenants, namedRow{t.name, t.draft})
+	}
 	start, end := c.table(tableTenants)
-	c.scan(start, end, func(key, _ []byte) bool {
-		names = append(names, string(c.rest(key)))
+	c.scan(start, end, func(key, value []byte) bool {
+		tenants = append(tenants, namedRow{string(c.rest(key)), parseRow(value)})
 		return true
 	})
-	for _, t := range c.drafts { // The store has their rows only once the batch is finished.
-		names = append(names, t.name)
-	}
-	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		t := c.tenants.find(name)
-		return t != nil && t.draft != nil && !t.draft.exists()
-	})
+	// The store has a draft only once the batch is finished, so of two rows with one name the first is the newer.
+	slices.SortStableFunc(tenants, func(a, b namedRow) int { return strings.Compare(a.name, b.name) })
+	tenants = slices.CompactFunc(tenants, func(a, b namedRow) bool { return a.name == b.name })
+	return slices.DeleteFunc(tenants, func(t namedRow) bool { return !t.exists() })
 }
 
 // loadTenants counts the tenants that are stored, and caches as many as fit.

@@ -49,17 +49,17 @@ func (c *change) reviewWatches() {
 
 // watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
 func (c *change) watchTenants(term uint64) {
-	for _, name := range c.tenantNames() {
-		c.editWatch(name, func(w *shardpb.Watch) {
-			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: c.current(name).seq})
+	for _, t := range c.allTenants() {
+		c.editWatch(t.name, func(w *shardpb.Watch) {
+			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: t.seq})
 		})
 	}
 }
 
 // unwatchTenants is the inverse of watchTenants.
 func (c *change) unwatchTenants(term uint64) {
-	for _, name := range c.tenantNames() {
-		c.editWatch(name, func(w *shardpb.Watch) {
+	for _, t := range c.allTenants() {
+		c.editWatch(t.name, func(w *shardpb.Watch) {
 			w.Periods = slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term == term })
 		})
 	}
