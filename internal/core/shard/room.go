@@ -30,8 +30,7 @@ func (c *change) takeRoom(r *shardpb.Create) *pb.Error {
 	key := c.named(tableCreators, r.Actor)
 	uvarints(c.get(key), &made)
 	if made += uint64(HandoverBytes(r.Tenant)); made+uint64(c.handoverBytes) > min(r.RoomBytes, mostRoomBytes) {
-		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED,
-			"this token has created its share of the tenants that shard %d has room for; choose another name, or have an operator give the nodes more memory", c.shard.ID)
+		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that shard %d has room for; choose another name, or use another token", c.shard.ID)
 	}
 	c.set(key, binary.AppendUvarint(c.scratch(), made))
 	return nil
