@@ -156,7 +156,8 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):
-		if j := (&job{Question: q, source: nearNode, asker: asker{r.line, from.Peer}, reply: answer}); !j.changes() {
+		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+			j.asker = asker{r.line, from.Peer}
 			r.start(j, patienceOf(q))
 		} else if !r.refuseIfLate(q, answer) {
 			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))

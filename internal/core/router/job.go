@@ -43,8 +43,9 @@ type job struct {
 	reply              func(*routerpb.Answer)
 	timeout            *machine.Deadline
 	// Its places in the router's queues, which it leaves when it is answered.
-	step    *quota.Place[func()]
-	reading *quota.Place[reading]
+	step      *quota.Place[func()]
+	reading   *quota.Place[reading]
+	readingIn *quota.Queue[reading]
 
 	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
 	packed *shard.PackedCommit
@@ -233,6 +234,6 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
 	j.timeout.Cancel()
 	r.intake.waiting.Remove(j.step)
-	r.reads.waiting.Remove(j.reading)
+	j.readingIn.Remove(j.reading)
 	reply(a)
 }

@@ -26,8 +26,22 @@ type readQueue struct {
 	waiting quota.Queue[reading]
 	idle    int  // how many more workers may run
 	due     bool // startReads will run soon
+	stalls  map[flow]*stall
 	// lastWait is how much of its time the last run spent on anything but its reads.
 	lastWait time.Duration
+}
+
+// flow is one payer's reads from one node.
+type flow struct {
+	asker asker
+	payer quota.Payer
+}
+
+// stall is a flow whose answers wait for the network. Once they are bulky, its further reads are held until they have all left.
+// To make those reads would only add to the answers that wait, at up to 4 MiB each.
+type stall struct {
+	bytes int
+	held  quota.Queue[reading]
 }
 
 // reading is one look at a local replica for a job.
@@ -81,7 +95,7 @@ func (r *Router) fetchTenant(j *job, s *shard.Shard, tenant string) {
 // enqueue has a worker make a read, in its payer's turn.
 func (r *Router) enqueue(read reading) {
 	q := &r.reads
-	read.job.reading = q.waiting.Push(read.job.payer, read)
+	read.job.readingIn, read.job.reading = &q.waiting, q.waiting.Push(read.job.payer, read)
 	if !q.due {
 		q.due = true
 		r.m.Soon(r.startReads)
@@ -106,15 +120,37 @@ func (r *Router) startReads() {
 func (r *Router) nextRun() (run []reading) {
 	for q := &r.reads; len(run) < readsPerWorker && !q.waiting.Empty(); {
 		read, _ := q.waiting.Pop(q.waiting.Next())
-		run = append(run, read)
+		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.payer}]; s != nil && s.bytes >= bulkyAnswer {
+			j.readingIn, j.reading = &s.held, s.held.Push(j.payer, read)
+		} else {
+			run = append(run, read)
+		}
 	}
 	return run
+}
+
+// holdReads notes that an answer waits for the network, until the function that it returns is called.
+func (r *Router) holdReads(f flow, bytes int) (left func()) {
+	s := r.reads.stalls[f]
+	if s == nil {
+		s = &stall{}
+		r.reads.stalls[f] = s
+	}
+	s.bytes += bytes
+	return func() {
+		if s.bytes -= bytes; s.bytes == 0 {
+			delete(r.reads.stalls, f)
+			for read, found := s.held.Pop(f.payer); found; read, found = s.held.Pop(f.payer) {
+				r.enqueue(read)
+			}
+		}
+	}
 }
 
 func (r *Router) putBack(reads []reading) {
 	for _, read := range slices.Backward(reads) {
 		if j := read.job; !j.answered() {
-			j.reading = r.reads.waiting.PushFront(j.payer, read)
+			j.readingIn, j.reading = &r.reads.waiting, r.reads.waiting.PushFront(j.payer, read)
 		}
 	}
 }

@@ -46,21 +46,22 @@ func (r *Router) receive(j *job) {
 }
 
 // answerRead sends another node the answer to its read, in the payer's turn, and gives back the job's memory once it has left.
-// An answer that would have to wait, and that its payer has no memory for, is dropped, and the asker may try again.
+// An answer that would have to wait, and that its payer has no memory for, is replaced by a refusal.
 func (r *Router) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
 	size := a.SizeVT()
-	line := to.line.ForAnswer(size)
+	line, left := to.line.ForAnswer(size), func() {}
 	if more := (quota.Holding{Payer: held.Payer, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
 		if r.passedMemory.Reserve(more) {
-			held.Bytes = size
+			held.Bytes, left = size, r.holdReads(flow{to, held.Payer}, size)
 		} else {
-			line, a = to.line, &routerpb.Answer{Response: r.errNoMemory().Response(), Declined: true}
+			line, a = to.line, &routerpb.Answer{Response: r.errNoMemory().Response()}
 		}
 	}
 	line.Await(to.peer, held.Payer, call.By(deadline), func(room bool) {
 		if r.passedMemory.Release(held); room {
 			reply(a)
 		}
+		left()
 	})
 }
 
