@@ -34,7 +34,13 @@ func (in *intent) forced() bool {
 }
 
 // open reports whether the intent can account for a write that no acknowledgement names.
+//
+// An acknowledged one can, if it has a key and all that is known of it was lost with a region's disks. Say a leader that is cut off
+// proposes it, and then passes it to its successor, which acknowledges it. Old disks bring the first proposal back in place of the second.
 func (in *intent) open() bool {
+	if in.key != "" && len(in.writes) > 0 && !slices.ContainsFunc(in.writes, func(w *write) bool { return w.fate != lost }) {
+		return true
+	}
 	return slices.ContainsFunc(in.causes(), func(c *Call) bool { return c.Response.GetCommit() == nil })
 }
 
