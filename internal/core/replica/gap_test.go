@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -202,5 +204,60 @@ func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
 	}
 	if found(1, position{2, 2}) || found(1, position{1, 3}) || found(2, position{1, 2}) {
 		t.Fatal("it passed for the entry of another term, index or group")
+	}
+}
+
+// TestRandomLostEntries damages the same entries in every log, amid other faults. Only the values in those entries may be gone.
+func TestRandomLostEntries(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.mayForget, s.rereads = true, true
+			damaged := map[string]bool{}
+			loseEntry := func(n *node) { s.loseEntry(n, damaged) }
+			delayRescues := func(*node) {
+				s.rescuesWait = true
+				s.later(func() { s.rescuesWait = false })
+			}
+			s.rage(loseEntry, loseEntry, delayRescues, s.crash, s.crashAll, s.pause, s.partition, s.failReads, s.move)
+			s.Run(5 * time.Second)
+			t.Log(len(s.rescued), "values were rescued")
+			for id, told := range s.told {
+				for value := range told {
+					inForce, rescued := slices.Contains(s.history[id], value), slices.Contains(s.rescued, value)
+					if !inForce && !rescued && !damaged[value] && !strings.HasSuffix(value, lossySuffix) {
+						t.Fatalf("group %d acknowledged %.20q at %v, and has lost it\n%s", id, value, told[value], s)
+					}
+					if inForce && rescued {
+						t.Fatalf("group %d has %.20q, and has rescued it too\n%s", id, value, s)
+					}
+				}
+			}
+		})
+	}
+}
+
+// loseEntry flips the same bit in every copy of one of a node's last entries, and notes its values.
+func (s *storm) loseEntry(n *node, damaged map[string]bool) {
+	l := n.lists[GroupID(s.Rand.IntN(len(s.placements)))]
+	if l == nil || len(l.group.log.slots) == 0 {
+		return
+	}
+	slots := l.group.log.slots
+	e := n.host.logs.reader().readAll([]location{slots[len(slots)-1-s.Rand.IntN(min(len(slots), 10))].at})
+	if len(e) == 0 || len(e[0].GetData()) < 100 {
+		return
+	}
+	yieldProposals(e[0], func(value []byte) bool { damaged[string(value)] = true; return true })
+	for _, n := range s.nodes {
+		n.spoil(logFolder, string(e[0].GetData()))
+	}
+	if s.Rand.IntN(2) == 0 {
+		s.crashAll(n)
+	} else {
+		for _, n := range s.nodes {
+			s.failReads(n) // so that each is held, and reads its log back
+		}
 	}
 }
