@@ -40,7 +40,8 @@ Each replica sends the leader the writes that it gave up, and keeps their segmen
   That is why the writes go newest first. Our first version only searched the outbox, which keeps five minutes. On real processes it filed 1,001 records that were in force,
   and a forced replay would have rolled them back. So each span of a log now names the last write before it, and spans outlive their entries.
 - **Three replicas send the same writes, again after each restart.** An item is known by its time and its content.
-- **The documents are compressed with a dictionary that may have been given up too,** so the sender unpacks them. A dictionary is now proposed twice, or losing that one entry would cost every later write.
+- **The documents are compressed with a dictionary that may have been given up too,** so the sender unpacks them. A dictionary is now proposed twice, or losing that one entry would cost every later write,
+  and a shard keeps its own through a re-seed.
 - **Both regions may each have lost an entry.** Our first version skipped the other region's batches, since that region sends them again. But a write in West's lost entry may be intact only in a batch beyond East's gap.
   Such writes are now filed too, once it is plain that they will not come again.
 

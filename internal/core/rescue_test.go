@@ -187,3 +187,29 @@ func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed
 	c.heal()
 	c.wantLedger("a:open")
 }
+
+// West has the lost entry, so East is re-seeded. But no write that was packed with East's dictionary has crossed the link.
+func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *testing.T) {
+	c := oneShard(t)
+	document := func(i int) string {
+		return fmt.Sprintf(`{"number":%d,"status":"awaiting the buyer's confirmation","warehouse":"north","currency":"EUR"}`, i)
+	}
+	commit := put("acme", "0", document(0), "")
+	for i := range 60 {
+		commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: fmt.Sprint(i + 1), Value: []byte(document(i + 1))})
+	}
+	c.must(east, commit)
+	c.checkpoint()
+	c.must(east, put("acme", scrambled("lost")[:100], "", ""))
+	c.converge()
+	c.cut()
+	c.must(east, put("acme", "a", document(100), ""))
+	c.loseEntry(east, "lost")
+	c.heal()
+	takeovers := &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}
+	for len(c.do(east, takeovers).GetListTakeovers().GetItems()) == 0 && c.Now() < time.Hour {
+		c.Run(10 * time.Millisecond)
+	}
+	c.restartWith(east, c.disks(east)) // which forgets the writes that it had unpacked
+	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document(100))
+}

@@ -116,13 +116,20 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 func (s *stream) pull(term, snapshot uint64) {
 	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
 		cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
-		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
-			if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
-				s.reseeding = false
-				return
-			}
-			s.pull(term, piece.GetSnapshot())
-		})
+		propose := func() {
+			s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
+				if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
+					s.reseeding = false
+					return
+				}
+				s.pull(term, piece.GetSnapshot())
+			})
+		}
+		if piece.GetState() == nil {
+			propose()
+		} else {
+			s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, propose)
+		}
 	})
 }
 

@@ -43,6 +43,14 @@ func (s *Shard) currentDictionary() *packing.Dictionary {
 	return d
 }
 
+// Dictionary returns the one that the shard packs with, as it is stored, or nil. It blocks, and is safe from any goroutine.
+func (s *Shard) Dictionary() []byte {
+	if d := s.currentDictionary(); d != nil {
+		return d.Bytes()
+	}
+	return nil
+}
+
 func (s *Shard) dictionaryInMemory(v *view) (_ *packing.Dictionary, inMemory bool) {
 	if !v.ready || v.dictionary == 0 {
 		return nil, true

@@ -57,7 +57,7 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, w
 		}
 	}
 	// A re-seed may bring a dictionary that is missing.
-	if s.ahead.Load().interruptions != view.interruptions || unreadable > 0 && (!view.Writable() || view.Regaining()) {
+	if unreadable > 0 && (s.ahead.Load().interruptions != view.interruptions || !view.Writable() || view.Regaining()) {
 		x.check(errUnsettled)
 	}
 	if unreadable > 0 && x.err == nil {

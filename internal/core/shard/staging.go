@@ -36,7 +36,9 @@ func (c *change) seed(s *shardpb.Seed) Result {
 	switch {
 	case s.State == nil:
 	case a.SalvagedBy(s.State.Account):
-		c.adopt(s.State.CloneVT())
+		if c.adopt(s.State.CloneVT()); s.Dictionary != nil {
+			c.keepDictionary(s.Dictionary)
+		}
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.
 		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.

@@ -1515,7 +1515,9 @@ type Seed struct {
 	Keys   [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
 	// Only in the last piece.
-	State         *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	State *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// Added to the last piece by the shard that takes it: its own dictionary, which writes that it has yet to rescue may need.
+	Dictionary    []byte `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1590,13 @@ func (x *Seed) GetValues() [][]byte {
 func (x *Seed) GetState() *State {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Seed) GetDictionary() []byte {
+	if x != nil {
+		return x.Dictionary
 	}
 	return nil
 }
@@ -3267,14 +3276,17 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"incomplete\x18\b \x01(\bR\n" +
 	"incomplete\"4\n" +
 	"\x06Rescue\x12*\n" +
-	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xa5\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xc5\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x05 \x03(\fR\x06values\x12+\n" +
-	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\"\xfc\x06\n" +
+	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12\x1e\n" +
+	"\n" +
+	"dictionary\x18\x14 \x01(\fR\n" +
+	"dictionary\"\xfc\x06\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
