@@ -1730,7 +1730,9 @@ type ShardStatus struct {
 	TenantsInTransit      uint64   `protobuf:"varint,31,opt,name=tenants_in_transit,json=tenantsInTransit,proto3" json:"tenants_in_transit,omitempty"`
 	TenantsInTransitNames []string `protobuf:"bytes,32,rep,name=tenants_in_transit_names,json=tenantsInTransitNames,proto3" json:"tenants_in_transit_names,omitempty"`
 	// Its leader has writes to commit, and has committed none for three seconds.
-	Stalled       bool `protobuf:"varint,61,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,61,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Names the last takeover that it carried out, if that one left out terms. A forgotten takeover may have had the same term.
+	TakeoverId    uint64 `protobuf:"fixed64,62,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1940,13 @@ func (x *ShardStatus) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *ShardStatus) GetTakeoverId() uint64 {
+	if x != nil {
+		return x.TakeoverId
+	}
+	return 0
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -3670,7 +3679,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xd7\x06\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xf8\x06\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3700,7 +3709,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12,\n" +
 	"\x12tenants_in_transit\x18\x1f \x01(\x04R\x10tenantsInTransit\x127\n" +
 	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12\x18\n" +
-	"\astalled\x18= \x01(\bR\astalled\"\xef\x01\n" +
+	"\astalled\x18= \x01(\bR\astalled\x12\x1f\n" +
+	"\vtakeover_id\x18> \x01(\x06R\n" +
+	"takeoverId\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

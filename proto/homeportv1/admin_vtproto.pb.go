@@ -537,6 +537,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.StrandedComplete = m.StrandedComplete
 	r.TenantsInTransit = m.TenantsInTransit
 	r.Stalled = m.Stalled
+	r.TakeoverId = m.TakeoverId
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2525,6 +2526,14 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakeoverId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TakeoverId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Stalled {
 		i--
@@ -4797,6 +4806,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.Stalled {
 		n += 3
+	}
+	if m.TakeoverId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9390,6 +9402,16 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverId", wireType)
+			}
+			m.TakeoverId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TakeoverId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16918,6 +16940,16 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverId", wireType)
+			}
+			m.TakeoverId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TakeoverId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

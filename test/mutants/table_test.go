@@ -365,7 +365,7 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"router/write.go", "case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) ||", "case"}},
+		[]edit{{"router/write.go", "case !r.leaseCovers(s, standing) ||", "case"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
@@ -482,6 +482,21 @@ var mutants = []mutant{
 		"forget at a restart that the shards are in a later term",
 		[]edit{{"lease/keeper.go", "k.share.learnShardsTerm(c.GetShardsTerm())", ""}, {"lease/keeper.go", "k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())", ""}},
 		catcher{"internal/core", "TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent"},
+	},
+	{
+		"take a forgotten takeover for a new one of the same term",
+		[]edit{{"lease/amend.go", "k.incarnation + r.Term", "r.Term"}},
+		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
+	},
+	{
+		"write before the shard has carried out a takeover that left out terms",
+		[]edit{{"router/write.go", " && !standing.Skip.Fences(a.TakeoverId)", ""}},
+		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
+	},
+	{
+		"carry out a takeover that was counted from too low a term",
+		[]edit{{"lease/skip.go", "From: r.GetTerm() - r.GetSkipped() - 1", "From: r.GetTerm()"}},
+		catcher{"internal/core", "TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm"},
 	},
 	{
 		"take over again without a lease",

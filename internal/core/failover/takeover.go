@@ -122,6 +122,10 @@ func (l *leadership) watchTakeover() {
 		if l.over() {
 			return
 		}
+		if slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool { return l.refuses(s, standing) }) {
+			l.lease.Miscounted(standing.Term)
+			return
+		}
 		outranks := func(s *pb.ShardStatus) bool { return l.outranks(s, standing) }
 		if rules && slices.ContainsFunc(shards, outranks) {
 			l.lease.Outranked(standing.Term)
@@ -152,11 +156,17 @@ func (l *leadership) survey(done func([]*pb.ShardStatus)) {
 	})
 }
 
+// refuses reports whether a shard that is below this region's takeover will not carry it out. See lease.Skip.
+func (l *leadership) refuses(s *pb.ShardStatus, standing lease.Standing) bool {
+	return standing.Skip.Miscounts(s.GetTerm()) && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
+}
+
 // outranks reports whether a shard has ignored this region's takeover because its own term is as high. That is no
 // fault while the other region's directory answers: it either tells of a later reign, or is reinstated and writes.
 func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 	theirs, ours := ownership.TermOf(s.GetTerm(), s.GetRuler()), ownership.TermOf(standing.Term, l.region)
-	return !standing.FarDirectoryUp && (theirs > ours || theirs == ours && s.GetTenantsOwned() < s.GetTenants())
+	undone := s.GetTenantsOwned() < s.GetTenants() || standing.Skip.Fences(s.GetTakeoverId())
+	return !standing.FarDirectoryUp && (theirs > ours || theirs == ours && undone)
 }
 
 // reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory

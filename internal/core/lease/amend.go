@@ -16,6 +16,8 @@ type wishes struct {
 	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
 	outranked      uint64
 	outrankedSince machine.Instant
+	// miscounted is a term that some shard has refused, though its own is lower. See Skip.
+	miscounted uint64
 }
 
 // order is an operator's order to take over.
@@ -152,6 +154,7 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.Charter) {
 // the directory's: it may have come back from old disks, or never have heard of a takeover that they rejoined under.
 func (k *keeper) passShards(r *leasepb.Reign) {
 	r.Term = max(r.Term, k.share.shardsTerm) + 1
+	r.TakeoverId = k.incarnation + r.Term // a directory repeats a term only in another incarnation
 	leaveOut(r, r.Skipped)
 }
 
@@ -160,11 +163,13 @@ func (k *keeper) passShards(r *leasepb.Reign) {
 // by the reign's term, so one of them could then acknowledge a write that the shard had stranded.
 //
 // The shard may also have its term from a rival that is alive, and has won. So the ruler needs its lease, and the
-// other region must stay silent from the report on, for as long as for any takeover.
+// other region must stay silent from the report on, for as long as for any takeover. A shard that only refuses
+// the count is below this reign, so it tells of no winner, and would otherwise wait for as long as the other region answers.
 func (k *keeper) mustRetake(now machine.Instant) bool {
 	silent := now.Sub(max(k.awake, k.farHeard, k.outrankedSince))
-	return k.rules() && k.outranked == k.charter.GetReign().GetTerm() && k.share.present(now) && now < k.share.expires &&
-		k.farLength.Lost(silent, now.Sub(k.link.probed))
+	term := k.charter.GetReign().GetTerm()
+	return k.rules() && k.share.present(now) && now < k.share.expires &&
+		(k.miscounted == term || k.outranked == term && k.farLength.Lost(silent, now.Sub(k.link.probed)))
 }
 
 // supposeDeposed leaves out the terms in which the other region may have taken over before it went

@@ -84,6 +84,14 @@ func (s *Service) Outranked(term uint64) {
 	}
 }
 
+// Miscounted says that some shard below the term refuses its takeover, as Skip explains. If this region still rules
+// in that term, it takes over again. It does nothing except at the directory's leader.
+func (s *Service) Miscounted(term uint64) {
+	if l := s.leadership(); l != nil {
+		l.keeper.miscounted = term
+	}
+}
+
 // answerOrder ends the operator's order if its fate is known. It refuses only while no swap is in
 // flight, so that a refusal means that nothing changed.
 func (l *leadership) answerOrder() {

@@ -94,7 +94,7 @@ func (s *Service) Standing() Standing {
 	return Standing{
 		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
 		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
-		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(),
+		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(), Skip: skipOf(reign, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 	}
 }

@@ -19,6 +19,8 @@ type Standing struct {
 	// Doubts counts the times that a takeover may have been lost with a region's disks. A shard may write
 	// only once it has raised its tenants' epochs for every one of them.
 	Doubts uint64
+	// Skip is zero unless this region rules by a takeover that left out terms.
+	Skip Skip
 	// Deposed is the region that was taken over and is not yet reinstated, if any.
 	Deposed pb.Region
 	// Ripe says that this region is the ruler, that its directory is confirmed, and that the

@@ -52,7 +52,7 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
 	}
-	due := ruling && uint64(term) > a.Term
+	due := ruling && uint64(term) > a.Term && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
 	// A restarted shard may be missing writes, so it normally waits for its twin to confirm it. If the twin is gone, it goes
 	// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
 	// since acknowledged, or sent to the twin, and a later takeover would strand those. The word is a vouch, or, for a
@@ -80,10 +80,9 @@ func (s *stream) tend(standing lease.Standing) {
 	case due && !s.mirror.lease.Holds(standing.Term):
 		// The region may have been down since it decided, and the other truly told so.
 	case due && (a.Readable() || alone && a.MayTakeOver()):
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason}}})
+		s.takeOver(standing, 0)
 	case due && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
-		takeover := &shardpb.Takeover{Term: uint64(term), Reason: standing.Reason, VouchedIncarnation: s.m.Random() | 1}
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
+		s.takeOver(standing, s.m.Random()|1)
 	case a.Writable() && a.Outbox.Doubts < standing.Doubts && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
 	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
@@ -91,6 +90,14 @@ func (s *stream) tend(standing lease.Standing) {
 	case a.Writable() && s.shard.State().MatchFrom != nil:
 		s.step(shard.MatchStep)
 	}
+}
+
+func (s *stream) takeOver(standing lease.Standing, vouchedIncarnation uint64) {
+	takeover := &shardpb.Takeover{
+		Term: uint64(ownership.TermOf(standing.Term, standing.Ruler)), Reason: standing.Reason,
+		Id: standing.Skip.ID, CountedFrom: standing.Skip.From, VouchedIncarnation: vouchedIncarnation,
+	}
+	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 
 func (s *stream) propose(c *shardpb.Command) {

@@ -396,7 +396,9 @@ type Account struct {
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the twin lacks.
-	Damaged       bool `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Names the last takeover that it carried out for its directory, if that one left out terms.
+	TakeoverId    uint64 `protobuf:"fixed64,42,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *Account) GetDamaged() bool {
 	return false
 }
 
+func (x *Account) GetTakeoverId() uint64 {
+	if x != nil {
+		return x.TakeoverId
+	}
+	return 0
+}
+
 var File_internal_core_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_ownership_ownership_proto_rawDesc = "" +
@@ -580,7 +589,7 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xc1\x04\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xe2\x04\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -601,7 +610,9 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
 	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
-	"\adamaged\x18) \x01(\bR\adamaged*j\n" +
+	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
+	"\vtakeover_id\x18* \x01(\x06R\n" +
+	"takeoverId*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +

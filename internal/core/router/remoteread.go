@@ -3,7 +3,6 @@ package router
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/quota"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -186,5 +185,5 @@ func (r *Router) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *rout
 // Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
 // replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
 func (r *Router) speaksFor(owner pb.Region, s *shard.Shard) bool {
-	return owner == r.region && s.Account().Writable() && r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region))
+	return owner == r.region && s.Account().Writable() && r.leaseCovers(s, r.Lease.Standing())
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/mirror"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/router/routerpb"
@@ -175,7 +176,7 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch {
-	case !r.Lease.Holds(ownership.Term(s.Account().Term).Tolerates(r.region)) || s.Account().Outbox.Doubts < standing.Doubts:
+	case !r.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
 		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
 	case !r.hasRoom(j):
 	case needsLink && !r.Mirror.Linked(s.ID):
@@ -186,6 +187,12 @@ func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
 		return true
 	}
 	return false
+}
+
+// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
+func (r *Router) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
+	a := s.Account()
+	return r.Lease.Holds(ownership.Term(a.Term).Tolerates(r.region)) && !standing.Skip.Fences(a.TakeoverId)
 }
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.

@@ -93,6 +93,10 @@ func (c *change) takeOverRegion(t *shardpb.Takeover) {
 	if t.Term <= a.Term || !a.MayTakeOver() && !vouched {
 		return
 	}
+	if t.CountedFrom != 0 && ownership.Term(a.Term).Number() > t.CountedFrom {
+		return // its term has risen since the leader proposed this
+	}
+	a.TakeoverId = t.Id
 	var loss *pb.LossWindow
 	if vouched {
 		loss = c.abandonReseed(t.VouchedIncarnation)

@@ -92,7 +92,9 @@ type Reign struct {
 	// How often a takeover may have been lost with a region's disks, in this term and all before it.
 	Doubts uint64 `protobuf:"varint,7,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	// How many terms the ruler left out, in case the other region had taken over in them.
-	Skipped       uint64 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped uint64 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Tells this takeover from one of the same term that the ruler's directory has forgotten.
+	TakeoverId    uint64 `protobuf:"fixed64,9,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *Reign) GetDoubts() uint64 {
 func (x *Reign) GetSkipped() uint64 {
 	if x != nil {
 		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Reign) GetTakeoverId() uint64 {
+	if x != nil {
+		return x.TakeoverId
 	}
 	return 0
 }
@@ -1186,7 +1195,7 @@ var File_internal_core_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xeb\x01\n" +
+	"'internal/core/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\x8c\x02\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x05ruler\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12\x16\n" +
@@ -1198,7 +1207,9 @@ const file_internal_core_lease_leasepb_lease_proto_rawDesc = "" +
 	"rulerFloor\x12\x18\n" +
 	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
 	"\x06doubts\x18\a \x01(\x04R\x06doubts\x12\x18\n" +
-	"\askipped\x18\b \x01(\x04R\askipped\"\xef\x02\n" +
+	"\askipped\x18\b \x01(\x04R\askipped\x12\x1f\n" +
+	"\vtakeover_id\x18\t \x01(\x06R\n" +
+	"takeoverId\"\xef\x02\n" +
 	"\aCharter\x12+\n" +
 	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +

@@ -1242,8 +1242,11 @@ type Takeover struct {
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set on an operator's word that a re-seed will never end: the shard goes on under this incarnation.
 	VouchedIncarnation uint64 `protobuf:"fixed64,3,opt,name=vouched_incarnation,json=vouchedIncarnation,proto3" json:"vouched_incarnation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If it leaves out terms: its name, and the term that they were counted from. See lease.Skip.
+	Id            uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	CountedFrom   uint64 `protobuf:"varint,5,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
@@ -1293,6 +1296,20 @@ func (x *Takeover) GetReason() string {
 func (x *Takeover) GetVouchedIncarnation() uint64 {
 	if x != nil {
 		return x.VouchedIncarnation
+	}
+	return 0
+}
+
+func (x *Takeover) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Takeover) GetCountedFrom() uint64 {
+	if x != nil {
+		return x.CountedFrom
 	}
 	return 0
 }
@@ -3255,11 +3272,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\")\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"g\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x9a\x01\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
-	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\":\n" +
+	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x12!\n" +
+	"\fcounted_from\x18\x05 \x01(\x04R\vcountedFrom\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +

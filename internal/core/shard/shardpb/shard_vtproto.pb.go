@@ -493,6 +493,8 @@ func (m *Takeover) CloneVT() *Takeover {
 	r.Term = m.Term
 	r.Reason = m.Reason
 	r.VouchedIncarnation = m.VouchedIncarnation
+	r.Id = m.Id
+	r.CountedFrom = m.CountedFrom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2415,6 +2417,17 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CountedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedFrom))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.VouchedIncarnation != 0 {
 		i -= 8
@@ -4719,6 +4732,12 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if m.VouchedIncarnation != 0 {
 		n += 9
+	}
+	if m.Id != 0 {
+		n += 9
+	}
+	if m.CountedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7906,6 +7925,35 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VouchedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedFrom", wireType)
+			}
+			m.CountedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14654,6 +14702,35 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VouchedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedFrom", wireType)
+			}
+			m.CountedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
