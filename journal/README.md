@@ -14,6 +14,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [The right to write, mended](right-to-write-mended.md): the holes that showed once a region was several processes
 - [Which exceptions to one writer could be closed](what-no-design-can-do.md): presence, doubts, and why the rest must stand
 - [A directory behind its shards](a-directory-behind-its-shards.md): a takeover that no shard carried out, an epoch that fell, and why the shards cannot mend it alone
+- [A shard checks the count](a-shard-checks-the-count.md): an epoch that fell on a true word, and why a takeover has an ID
 - [Epochs that still fell](epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
 - [A quicker takeover](a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
 - [A survivor needs no human](a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk

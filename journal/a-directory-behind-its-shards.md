@@ -39,6 +39,6 @@ The stories are in `internal/core/terms_test.go`, and each failed first.
 ## What is left
 
 - A term that no charter has recorded yet is still unknown while its shards have no leader. It takes a shard's leader well under a second to report it.
-  [The model has since shown](doubts-from-reading.md#what-is-left) that an epoch can then still fall.
+  An epoch could then still fall, so [each shard now checks the count](a-shard-checks-the-count.md), and the reports only save a second takeover.
 - If rivals' shards can talk while their directories cannot, each may take over again in turn until the directories meet. That needs a false word, and what is stranded goes to the ledger. We have argued this and not seen it.
 - `model/terms.pml` checks these rules, on true words only.

@@ -55,19 +55,6 @@ that the directory then took back. The agent remembered what it had last told th
 as it was no longer a voter they never wrote to it. They were up, so it never stepped down. Letting messages of a lower term through would have mended this seed, but not a real rival with a higher term.
 So a leader now steps down when so many voters have answered roll calls for 3 s without following it that the rest are no majority. This is Raft's usual check of the quorum, which we had replaced by mere reachability.
 
-## What is left
+## One more, from the model
 
-`model/terms.pml` excuses one run, in which an epoch falls on a true word. It needs all of these:
-
-1. East takes over, and both regions' shards go through that term while West's directory hears nothing of it. East's directory then loses its disks, and the witness restarts too, or there is none.
-2. No shard's report of that term reaches East's directory, from either region. A shard's leader repeats it four times a second, so East's shards must have no leader throughout.
-3. West, which does know the term, takes over, writes, and dies. An operator confirms that, and East counts the terms that it leaves out from one that is too low.
-
-We have not seen it in the code, and no seed has. We considered four mends, and built none:
-
-| Option | Why not |
-|---|---|
-| Refuse the order until every shard has reported | One shard without a leader would keep all the others from a takeover |
-| A shard raises its epochs by the terms that were left out, whatever its own term | It cannot tell the new takeover from a forgotten one of the same number, so takeovers would need an identity |
-| A shard rejoins only under a term that its directory has recorded | Every rejoin would wait for the directory, and the run returns if both directories lose their disks |
-| Each doubt raises the term by a large step, as it raises epochs | The most promising, since it would replace the shards' reports altogether. But every takeover after a power loss would then raise the survivor's own tenants, and three models must change first |
+`model/terms.pml`, which we wrote for the third doubt, also showed an epoch falling on a true word. [A shard checks the count](a-shard-checks-the-count.md) has the run and its mend.

@@ -3,23 +3,22 @@
 // Takeovers have the witness's vote, or rest on a true word: one before that and one after.
 // A node of East may sleep between a commit and its answer.
 //
-// Promise: no stranded write is acknowledged. A new writer's epoch is above the last one's, unless a shard has acted under a
-// takeover on a word that was decided before its directory had been told of the forgotten term. And when one region stays down, the other comes to own the tenant.
+// Promise: no stranded write is acknowledged. A new writer's epoch is above the last one's.
+// And when one region stays down, the other comes to own the tenant.
 //
 // words.pml shows that a region has no lease while the other rules on a word or has a later reign, which is taken for granted here.
 // Shards forget nothing, since one that does is re-seeded; doubts.pml has the takeover that no shard remembers. The code is in internal/core/lease/amend.go,
-// internal/core/failover/takeover.go and internal/core/router/write.go.
+// internal/core/lease/skip.go, internal/core/failover/takeover.go and internal/core/router/write.go.
 
 #include "rules.h"
 
 #define TAKEOVERS 3
 
 mtype:rule = {
-	pass_shards, // a takeover's term is counted from the highest that any shard is known to have
-	kept,        // the charter keeps that, for the directory's next leader
-	shared,      // and so does the other region's
 	retake,      // a ruler whose shard is at or past its term takes over again
 	skip_again,  // and it leaves out as many terms as it did the first time
+	recount,     // a takeover that left out terms is not for a shard that is past the term that they were counted from
+	carried_out, // and no shard writes under it until it has carried out that very takeover, whatever its term
 	same_lease   // a write is acknowledged only under the lease that it was proposed under
 }
 
@@ -32,12 +31,12 @@ mtype:rule = {
 typedef Region {
 	byte reign = FIRST;
 	byte known;         // the highest term that its directory knows any shard to have
-	byte told;          // the same, had it kept every rule; only the promise reads it
 	byte skipped;       // how many terms its takeover left out
-	bool blind;         // it was decided before the directory had been told of the forgotten term
+	bool done;          // the shard has carried it out, and not just a forgotten one of the same term
 	bool waiting;       // the directory has restarted, and is not yet confirmed
 	bool waitingOut, onWord;
 	bool alone;         // its takeover rests on a word
+	bool absent;        // it was down when the other was told so, and has had no lease since
 	bool down, holds = true;
 	byte shard = FIRST; // the reign that the shard last took over or rejoined under
 	bool owner;         // of the tenant, as this shard has it
@@ -45,7 +44,7 @@ typedef Region {
 }
 
 Region region[2];
-byte takeovers, forgotten, lastEpoch = 1; bool lastWriter, excused, wordGiven, calm;
+byte takeovers, lastEpoch = 1; bool lastWriter, forgotten, wordGiven, calm;
 byte asleep; bool lapsed, stranded; byte floor; // East's node: the term of its write, and what it knows
 
 #define me       region[_pid]
@@ -54,7 +53,9 @@ byte asleep; bool lapsed, stranded; byte floor; // East's node: the term of its 
 #define BothUp   (!me.down && !other.down)
 #define Ruling   Rules(me.reign, _pid)
 #define Ripe     (Up && Ruling && !me.waitingOut)
-#define Ignored  (me.shard > me.reign || me.shard == me.reign && me.owner != _pid)
+#define Passed   (Keeps(recount) && me.skipped && Term(me.shard) > Term(me.reign) - 1 - me.skipped)
+#define Fenced   (Keeps(carried_out) && me.skipped && !me.done)
+#define Ignored  (me.shard > me.reign || me.shard == me.reign && (me.owner != _pid || Fenced) || me.shard < me.reign && Passed)
 #define MayLease (Up && !Rules(me.reign, 1 - _pid) && me.reign >= other.reign && (Ruling || !other.waiting) && \
 	!(other.alone && Rules(other.reign, 1 - _pid)))
 #define Missed   (Max(Term(me.reign), Term(me.shard) + 1) - Term(me.shard) - 1)
@@ -64,37 +65,36 @@ byte asleep; bool lapsed, stranded; byte floor; // East's node: the term of its 
 #define lapse(r) region[r].holds = false; lapsed = lapsed || r == EAST && asleep != 0
 
 inline decide() {
-	me.blind = me.skipped && Max(Term(me.reign), me.told) < forgotten;
-	me.reign = Reign(Max(Term(me.reign), (Keeps(pass_shards) || Ruling -> me.known : 0)) + 1 + me.skipped, _pid);
+	me.done = false;
+	me.reign = Reign(Max(Term(me.reign), me.known) + 1 + me.skipped, _pid);
 	me.waitingOut = true; floor = (_pid == EAST && asleep != 0 && me.skipped -> Term(me.reign) - 1 : floor);
 	printf("%d begins term %d\n", _pid, Term(me.reign))
 }
 
 active [2] proctype directory() {
 	do
-	// What the directories know.
+	// What the directories know. No promise rests on it, but it saves most second takeovers.
 	:: d_step {
 		!me.down && me.known < Term(me.shard) ->
-		me.known = Term(me.shard); me.told = Max(me.told, me.known);
+		me.known = Term(me.shard);
 		printf("%d's shard reports term %d\n", _pid, me.known)
 	}
-	:: d_step { !calm && !Keeps(kept) -> me.known = 0; printf("%d's directory changes its leader\n", _pid) }
 	:: d_step {
 		!calm && BothUp ->
 		if
-		:: other.reign > me.reign -> me.reign = other.reign; me.waitingOut = false; me.onWord = false; me.skipped = 0; me.blind = false
+		:: other.reign > me.reign -> me.reign = other.reign; me.waitingOut = false; me.onWord = false; me.skipped = 0; me.done = false
 		:: else
 		fi;
 		if
 		:: Rules(me.reign, 1 - _pid) -> lapse(_pid); floor = (_pid == EAST && asleep != 0 -> Term(me.reign) : floor)
 		:: else
 		fi;
-		me.known = Max(me.known, (Keeps(shared) -> other.known : 0)); me.told = Max(me.told, other.told); me.waiting = false;
+		me.known = Max(me.known, other.known); me.waiting = false;
 		printf("%d's directory hears the other\n", _pid)
 	}
 
 	// Leases and takeovers.
-	:: d_step { !me.holds && MayLease -> me.holds = true; printf("%d has a lease\n", _pid) }
+	:: d_step { !me.holds && MayLease -> me.holds = true; me.absent = false; printf("%d has a lease\n", _pid) }
 	:: d_step { !calm && me.holds -> lapse(_pid); printf("%d's lease lapses\n", _pid) }
 	:: d_step {
 		MayLease && !Ruling && takeovers < TAKEOVERS && (!calm || other.down) ->
@@ -104,10 +104,11 @@ active [2] proctype directory() {
 	:: d_step {
 		!calm && Up && other.down && !Ruling && !wordGiven && takeovers < TAKEOVERS ->
 		printf("%d is told that the other is down\n", _pid);
-		takeovers++; wordGiven = true; me.onWord = true; me.alone = true; me.skipped = !me.holds || other.reign > me.reign; decide()
+		takeovers++; wordGiven = true; me.onWord = true; me.alone = true; other.absent = true;
+		me.skipped = (me.absent -> 3 : !me.holds || other.reign > me.reign); decide()
 	}
 	:: d_step {
-		Keeps(retake) && Ripe && Ignored && me.known >= Term(me.shard) && me.holds && Term(me.reign) < 12 ->
+		Keeps(retake) && Ripe && Ignored && me.known >= Term(me.shard) && me.holds && Term(me.reign) < 24 ->
 		printf("%d finds that its shard has ignored the takeover\n", _pid);
 		me.skipped = (Keeps(skip_again) -> me.skipped : 0); decide()
 	}
@@ -128,8 +129,8 @@ active [2] proctype directory() {
 
 	// Shards.
 	:: d_step {
-		Ripe && me.holds && me.reign > me.shard ->
-		me.epoch = me.epoch + (me.owner == _pid && Missed == 0 -> 0 : 1 + Missed); excused = excused || me.blind;
+		Ripe && me.holds && me.reign > me.shard && !Passed ->
+		me.epoch = me.epoch + (me.owner == _pid && Missed == 0 -> 0 : 1 + Missed); me.done = true;
 		me.shard = me.reign; me.owner = _pid; stranded = stranded || _pid == WEST && asleep != 0;
 		printf("%d's shard takes over\n", _pid)
 	}
@@ -139,10 +140,9 @@ active [2] proctype directory() {
 		printf("%d's shard rejoins\n", _pid)
 	}
 	:: d_step {
-		!calm && Up && me.holds && me.owner == _pid && Term(me.shard) >= Floor ->
+		!calm && Up && me.holds && me.owner == _pid && Term(me.shard) >= Floor && !Fenced ->
 		printf("%d writes under epoch %d\n", _pid, me.epoch);
-		excused = excused || me.blind;
-		assert(excused || me.epoch > lastEpoch || me.epoch == lastEpoch && lastWriter == _pid);
+		assert(me.epoch > lastEpoch || me.epoch == lastEpoch && lastWriter == _pid);
 		lastEpoch = me.epoch; lastWriter = _pid
 	}
 
@@ -162,9 +162,9 @@ active [2] proctype directory() {
 	:: d_step { !calm && !me.down && !me.onWord -> me.down = true; printf("%d freezes\n", _pid) }
 	:: d_step { !calm && me.down && !other.onWord -> me.down = false; printf("%d resumes\n", _pid) }
 	:: d_step {
-		!calm && forgotten == 0 && Ruling && me.shard == me.reign && Settled ->
+		!calm && !forgotten && Ruling && me.shard == me.reign && Settled ->
 		printf("%d's directory loses its disks\n", _pid);
-		wordGiven = false; me.skipped = 0; forgotten = Term(me.shard); me.reign = FIRST; me.known = 0; me.told = 0; me.waiting = true; me.waitingOut = false; lapse(_pid)
+		wordGiven = false; me.skipped = 0; forgotten = true; me.reign = FIRST; me.known = 0; me.waiting = true; me.waitingOut = false; lapse(_pid)
 	}
 
 	// Progress.

@@ -1,0 +1,47 @@
+# A shard checks the count
+
+2027-01-05
+
+A region that takes over on an operator's word, after its own lease has lapsed, leaves out the terms in which the other region may have taken over. Each shard raises
+its epochs once for every term between its own and the new one. That is enough only if the directory counted from the shard's term, which [the shards report](a-directory-behind-its-shards.md).
+
+## The problem
+
+A shard without a leader reports nothing. `model/terms.pml` found a run in which an epoch then falls on a true word, and at first we excused it:
+
+1. East takes over, and both regions' shards go through that term while West's directory hears nothing of it. East's directory then loses its disks, and the witness never knew or has restarted.
+2. No report of that term reaches East's new directory, from either region.
+3. West, which does know the term, takes over, writes, and dies. An operator confirms that, and East counts from a term that is too low.
+
+No seed had shown it, but two stories in `internal/core/terms_test.go` do. In one, East chose the forgotten term again, so its shards saw nothing to do: West had written under epoch 6, and East wrote under 5.
+In the other, East's shards were in one of the terms that it left out, so they raised their epochs too little: from West's 8 to 7.
+
+## The options
+
+We built only the last. The others were rejected by argument.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse the order until every shard has reported | One shard without a leader would keep all the others from a takeover |
+| A shard rejoins only under a term that its directory has recorded | Every rejoin would wait for the directory, and the run returns if both directories lose their disks |
+| Each doubt raises the term by a large step, as it raises epochs | Every takeover after a power loss would then raise the survivor's own tenants |
+| A takeover leaves out a large step of terms if some shard has not reported | The other region cannot know that it did. If that is the next to take over on a word, its epochs fall by the whole step, and this needs no lost disk |
+| A shard raises its epochs by the terms that were left out, whatever its own term | The epochs are right, but the term may still be below the earlier rival's, which then wins when the regions meet |
+| **A shard refuses a takeover that was counted from below its term, and the ruler takes over again** | Chosen. The shard has the one fact that is missing, and taking over again was already there. A takeover that was counted rightly has the same term and epochs as before |
+
+A shard whose term equals the new one cannot tell by the number whether it has carried out this takeover or a forgotten one. So a takeover has an ID, which is its term plus the random number
+that the directory draws whenever it may have forgotten anything. Under a takeover that left out terms, a shard acknowledges nothing until it has recorded that ID. `lease/skip.go` has both checks.
+
+The model now holds with no excuse, and breaks without either check (`model/check terms`).
+
+## What we got wrong
+
+Our first run of the mended model still failed. A ruler that takes over again leaves out its terms twice, and a later rival that left out only one term tied with it. The fault was the model's: a region that was down when the
+other was given a word is absent, and the code has it leave out three. The model now does too.
+
+We had also believed that the shards' reports were needed for safety. The model holds without any one of the three rules about them, so it no longer lists those. We kept the reports, since they make a second takeover rare.
+
+## The price
+
+- When a shard refuses, the whole region writes nothing for another 5.25 s, and its epochs rise twice. Besides the run above, this happens if a shard rejoins under a live rival during the wait that follows a false word.
+- The model has one shard a region and no moves. By our arithmetic, the three terms that an absent region leaves out may not cover a rival whose shards took over twice and that also had a move in flight. We have not seen that run.
