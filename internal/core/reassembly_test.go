@@ -100,23 +100,28 @@ func TestWritesBehindALostValueReachTheLedgerWithTheirTokens(t *testing.T) {
 	c.readsEverywhere(east, "sent", scrambled("new sent"))
 }
 
-// Nothing says whether the condition was met, so no later write is sure of its offset.
-func TestWritesBehindAConditionOnALostValueReachTheLedgerUnderOtherTokens(t *testing.T) {
+// Nothing says whether the condition was met, so no later write is sure of its offset, nor of the ETag that the next one names.
+func TestWritesBehindAConditionOnALostValueReachTheLedger(t *testing.T) {
 	c := stocked(t)
-	c.must(east, conditionally(put("acme", "a", scrambled("new a"), ""), c.must(east, get("acme", "a", "")).GetGet().Etag))
-	c.putEach("sent")
-	c.converge()
 	c.cut()
-	unsent := c.putEach("x", "y")
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "a", `"refused"`, ""), "other"))
+	made := c.must(east, put("acme", "x", "0", "")).GetCommit()
+	for i := range 3 {
+		made = c.must(east, conditionally(put("acme", "x", fmt.Sprint(i+1), ""), made.Etag)).GetCommit()
+	}
 	c.kill(east)
 	c.spoilEverywhere("a", east, west)
 	c.start(east)
-	c.healsItself()
-	filed := c.filed()
-	if len(filed) != 2 || filed["x"] == "" || filed["y"] == "" {
-		t.Fatalf("the ledger has %v", filed)
+	c.heal()
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, get("acme", "a", ""))
+	c.awaitOwner("acme", west)
+	c.eventually("the re-seed", func() bool { return c.atRest(east) && c.atRest(west) && c.status(west).StrandedOpen > 0 })
+	var filed []string
+	for _, item := range c.ledger(west) {
+		filed = append(filed, fmt.Sprintf("%s %v", item.Ops[0].Value, item.OutcomeUnknown))
 	}
-	c.expect(pb.Code_CODE_LOST, west, get("acme", "x", unsent["x"]))
+	equal(c, "the ledger", strings.Join(filed, ", "), `"refused" true, 0 true, 1 true, 2 true, 3 true`)
+	c.expect(pb.Code_CODE_LOST, west, get("acme", "x", made.Token))
 }
 
 // Each replica has lost both copies of another page of its index. Small documents lie in those pages, as do the runs that have them.
@@ -145,13 +150,9 @@ func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
 	}
 }
 
-func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
-	c := stocked(t)
-	c.cut()
-	c.putEach("x", "y")
-	c.checkpoint()
-	c.putEach("z")
-	for _, n := range c.nodes[east] {
+// spoilState kills a region, and damages the state of shard 0 on each of its nodes.
+func (c *cluster) spoilState(region pb.Region) {
+	for _, n := range c.nodes[region] {
 		var tokenKey []byte
 		for s := range n.core.Copies {
 			tokenKey = s.State().TokenKey
@@ -159,6 +160,15 @@ func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
 		n.kill()
 		c.spoilText(n, "\xb2\x04\x10"+string(tokenKey)) // as a field of the state, and not of a span
 	}
+}
+
+func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putEach("x", "y")
+	c.checkpoint()
+	c.putEach("z")
+	c.spoilState(east)
 	c.start(east)
 	c.healsItself()
 	equal(c, "the number of stranded writes", len(c.filed()), 3)
@@ -184,6 +194,9 @@ func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 			c.start(east)
 			c.healsItself()
 			equal(c, "the number of writes that the Raft logs have given the ledger", len(c.filed()), 2)
+			if !slices.ContainsFunc(c.nodes[east], func(n *node) bool { kept, _ := n.disk.List("data/copies/unindexed"); return len(kept) > 0 }) {
+				t.Fatal("the segments are deleted")
+			}
 		})
 	}
 }
@@ -211,9 +224,11 @@ func TestADirectoryOfWhichNothingCanBeReadFormsAfresh(t *testing.T) {
 	c.eventually("no damage is left", c.undamaged)
 }
 
+const fillers = 1500
+
 // pushOutOfTheRaftLog writes so much that the log no longer reaches back to what came before.
 func (c *cluster) pushOutOfTheRaftLog() {
-	for i := range 1500 {
+	for i := range fillers {
 		c.must(east, put("acme", "filler", "["+scrambled(fmt.Sprint("a", i))+","+scrambled(fmt.Sprint("b", i))+"]", ""))
 	}
 	c.checkpoint()
@@ -235,6 +250,37 @@ func TestTheKeysOfErasedReplicasAreHandedOverIfNoOthersCanBeRead(t *testing.T) {
 	c.nodes[east][2].disk = disks[2]
 	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
 	c.restartWith(east, disks)
+	c.healsItself()
+	equal(c, "the number of stranded writes", len(c.filed()), 1)
+}
+
+// Only the third replica has the writes, of which most are no longer in its Raft log. It has lost the first page of its index,
+// with its applied index, its state, its dictionary and the start of its outbox.
+func TestTheNewestKeysAreHandedOverEvenIfTheirCheckpointCannotBeTold(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	old := c.disks(east)
+	c.pushOutOfTheRaftLog()
+	c.kill(east)
+	c.spoilText(c.nodes[east][2], "\x12\x06east-0\x12\x06east-1") // the voters, which are kept with the applied index
+	c.restartWith(east, append(old[:2], c.nodes[east][2].disk))
+	c.healsItself()
+	const mostInAPage = 50
+	if filed := c.status(west).StrandedOpen; filed < fillers-mostInAPage || filed > fillers {
+		t.Fatalf("the ledger has %d of %d writes", filed, fillers)
+	}
+}
+
+// East cannot read its state, so it cannot tell beforehand that West lacks a write whose entry it has trimmed.
+func TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten(t *testing.T) {
+	c := stocked(t)
+	old := c.disks(west)
+	c.putEach("x")
+	c.checkpoint()
+	c.checkpoint()
+	c.spoilState(east)
+	c.restartWith(west, old)
+	c.start(east)
 	c.healsItself()
 	equal(c, "the number of stranded writes", len(c.filed()), 1)
 }

@@ -170,6 +170,7 @@ func (j *applyJob) finish() {
 	if g.noteFailure(j); g.erasing || !g.survives(j.err, "applying") {
 		return
 	}
+	g.keepSkipped()
 	before := g.roster()
 	if lastMark(j.applied.Lineage) != lastMark(g.applied.Lineage) {
 		g.log.saveHeadWith(j.applied)

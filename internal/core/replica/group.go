@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -53,6 +54,7 @@ type Group struct {
 	gapSearch  gapSearch
 	rescue     rescue
 
+	lostValues    atomic.Pointer[map[string]lostValue] // repair.lost, for readers
 	troubledSince ticks
 	reassembly    *reassembly
 	holes         *Holes // as of the last Load

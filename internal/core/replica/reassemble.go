@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -36,6 +39,8 @@ const (
 	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
 	stuckAfter = 20 * second
 	pieceBytes = 512 << 10
+	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may have documents that are nowhere else.
+	unindexedFolder = "copies/unindexed"
 )
 
 // holesKey sorts after all the keys of the state machine, and travels with them in a snapshot.
@@ -46,8 +51,8 @@ type Holes struct {
 	Ranges []engine.Range
 	// Everywhere says that the log may not be the one that follows this state.
 	Everywhere bool
-	// TooMany is for the state machine to set, if it will skip the proposals. They then go to its ledger (rescue.go).
-	TooMany bool
+	// Skipping is for Load or Apply to set, once the state machine skips all further proposals. They then go to its ledger (rescue.go).
+	Skipping bool
 }
 
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
@@ -65,10 +70,10 @@ func (g *Group) Holes() (*Holes, error) {
 	return holes, nil
 }
 
-// keepSkipped follows Load, and keeps the entries that the state machine will skip.
+// keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine skips some.
 func (g *Group) keepSkipped() {
 	l, marker := g.log, g.applied.Marker
-	if marker == nil || g.holes == nil || !g.holes.TooMany || !l.holds(position{g.applied.Term, g.applied.Index}) {
+	if marker == nil || g.holes == nil || !g.holes.Skipping || !l.holds(position{g.applied.Term, g.applied.Index}) {
 		return
 	}
 	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[g.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
@@ -92,6 +97,8 @@ func (g *Group) noteTrouble() {
 		g.troubledSince = 0
 	} else if g.troubledSince == 0 {
 		g.troubledSince = g.host.now
+	} else if g.stuck() {
+		g.checkLeader() // which may have been erased, and then knows nobody to tell
 	}
 }
 
@@ -110,9 +117,10 @@ type reassembly struct {
 	applied *replicapb.Applied
 	builder *segments.Builder
 	// todo is a stack, with the lowest keys on top.
-	todo  []stretch
-	last  []byte // the last key that was copied
-	holes Holes
+	todo []stretch
+	// overruns are pairs from beyond a stretch, which wait for their place in the order.
+	overruns map[string][]byte
+	holes    Holes
 }
 
 // donor is a replica, with its last checkpoint if it can tell which that is.
@@ -158,7 +166,7 @@ func (round *repairRound) reassemble(left []*engine.Damage) {
 
 func (round *repairRound) donors() []donor {
 	g := round.group
-	donors := []donor{{g.host.name, &replicapb.RepairReply{Saved: round.saved, IndexDamaged: g.repair.indexDamaged, Abandoned: g.abandoned()}}}
+	donors := []donor{{g.host.name, &replicapb.RepairReply{Saved: round.saved, IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned()}}}
 	for _, node := range g.fellows() {
 		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
@@ -169,15 +177,18 @@ func (round *repairRound) donors() []donor {
 
 func (g *Group) reassembleFrom(donors []donor) {
 	followed := func(d donor) bool { return d.Saved != nil && g.log.holds(position{d.Saved.Term, d.Saved.Index}) }
+	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what fills
+	// its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own log's base.
 	flaws := func(d donor) uint64 {
-		return uint64(flagIf(d.Saved == nil, 8) | flagIf(!followed(d), 4) | flagIf(d.Abandoned, 2) | flagIf(d.IndexDamaged, 1))
+		unread := d.Saved == nil && d.IndexDamaged && !d.Abandoned
+		if !followed(d) {
+			return math.MaxUint64 - max(d.Saved.GetIndex(), flagIf(unread, 1<<60))
+		}
+		return flagIf(d.Abandoned, 1<<61) | flagIf(d.IndexDamaged, 1<<60) | d.Saved.Index
 	}
-	// The oldest checkpoint goes first. The log then brings all that it lacks, and what fills its holes is no older than it.
-	slices.SortStableFunc(donors, func(a, b donor) int {
-		return cmp.Or(cmp.Compare(flaws(a), flaws(b)), cmp.Compare(a.Saved.GetIndex(), b.Saved.GetIndex()))
-	})
+	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(flaws(a), flaws(b)) })
 	base := donors[0]
-	r := &reassembly{group: g, donors: donors, applied: g.applied.CloneVT(), builder: g.keys.NewBuilder()}
+	r := &reassembly{group: g, donors: donors, applied: g.applied.CloneVT(), builder: g.keys.NewBuilder(), overruns: map[string][]byte{}}
 	if followed(base) {
 		r.applied = base.Saved.CloneVT()
 	}
@@ -201,6 +212,7 @@ func (r *reassembly) next(err error) {
 	}
 	if len(r.todo) == 0 {
 		h.offLoop(func() error {
+			r.catchUp(g.id.holesKey())
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
 			return r.builder.Finish()
 		}, r.mark)
@@ -235,13 +247,12 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 		return errDonorChanged
 	}
 	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
-		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, r.last) > 0 {
+		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, s.End) < 0 {
+			r.catchUp(key)
 			r.builder.Set(key, value)
-			r.last = key
+		} else {
+			r.overruns[string(key)] = value
 		}
-	}
-	if n := len(r.holes.Ranges); s.overrun && bytes.Compare(r.last, r.holes.Ranges[n-1].End) >= 0 {
-		r.holes.Ranges[n-1].End = after(r.last)
 	}
 	if len(piece.Next) > 0 && bytes.Compare(piece.Next, s.End) < 0 {
 		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
@@ -255,6 +266,20 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 		}
 	}
 	return r.builder.Pause()
+}
+
+// catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is a hole.
+func (r *reassembly) catchUp(key []byte) {
+	if len(r.overruns) > 0 {
+		delete(r.overruns, string(key))
+		for _, early := range slices.Sorted(maps.Keys(r.overruns)) {
+			if early < string(key) {
+				r.builder.Set([]byte(early), r.overruns[early])
+				r.holes.Ranges = append(r.holes.Ranges, engine.Range{Start: []byte(early), End: after([]byte(early))})
+				delete(r.overruns, early)
+			}
+		}
+	}
 }
 
 func after(key []byte) []byte { return append(slices.Clone(key), 0) }
@@ -272,6 +297,7 @@ func (r *reassembly) mark(err error) {
 		switch {
 		case h.closed:
 		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
+			r.builder.KeepUnindexedIn(h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index)))
 			g.replaceKeys(r.builder, r.applied)
 		default:
 			r.abort(nil)

@@ -95,6 +95,12 @@ func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
 	return nil, false
 }
 
+// IsLost reports whether damage is to one of them. Safe from any goroutine.
+func (g *Group) IsLost(d *engine.Damage) bool {
+	lost := g.lostValues.Load()
+	return lost != nil && (*lost)[string(d.Key)].Damage != nil
+}
+
 // LostStart returns the first few bytes of such a value, as far as two replicas' remains of it agree. No checksum vouches for them.
 func (g *Group) LostStart(key []byte) []byte { return g.repair.lost[string(key)].start }
 
@@ -134,6 +140,7 @@ func (g *Group) tendRepair() {
 	}
 	if r.damaged = len(known); len(known) == 0 && g.held == nil {
 		*r = repair{}
+		g.lostValues.Store(nil)
 		if g.status.Ready {
 			g.log.scraps = nil
 		}
@@ -346,6 +353,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		r.pause = 0 // some values have yet to be asked for
 	}
 	r.lost, r.damaged = lost, len(left)
+	g.lostValues.Store(&lost)
 	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)

@@ -59,7 +59,7 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 		switch {
 		case e.Reassembled != 0:
 			c.endReplay(e.Reassembled)
-		case c.holes != nil && c.holes.TooMany:
+		case c.holes != nil && c.holes.Skipping:
 		case e.Restart != nil:
 			c.restart(*e.Restart)
 		case e.Branch != 0:
@@ -151,8 +151,9 @@ func (c *change) execute(command *shardpb.Command) Result {
 	case *shardpb.Command_Move:
 		return c.move(body.Move)
 	case *shardpb.Command_Resolve:
-		if c.holes != nil {
-			c.guess() // it judges conflicts by records that may lie in holes
+		if c.holes != nil { // it judges conflicts by records that may lie in holes
+			c.stopReplay(c.account.Outbox.End)
+			return Result{}
 		}
 		return c.resolve(body.Resolve)
 	case *shardpb.Command_Salvage:

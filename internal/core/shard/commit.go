@@ -59,9 +59,8 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 	r := parseRecord(stored)
 	switch {
 	case !op.IfAbsent && op.IfMatch == "":
-	case isStandIn(stored) && c.holes != nil:
-		c.guess()
 	case isStandIn(stored):
+		c.stopReplay(c.account.Outbox.End)
 		return damagedRecord(op.Key)
 	case op.IfAbsent && stored != nil:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q already exists", op.Key)

@@ -56,7 +56,10 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	var before, current [][]byte
 	before, described.BeforeOmitted = column(func(op int) []byte { return s.documentBefore(w, op) })
 	current, described.CurrentOmitted = column(func(op int) []byte {
-		return s.unpack(parseRecord(s.get(s.record(w.Tenant, w.Ops[op].Key))).packed)
+		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
+			return s.unpack(parseRecord(stored).packed)
+		}
+		return nil
 	})
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{

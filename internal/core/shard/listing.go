@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/engine"
+	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -58,6 +60,30 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 
 // pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes
 // an item larger than a page only as its first.
+// describeListed shows an item even if a record that it writes is lost, since the item may be all that can bring that back.
+func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWrite {
+	var metLost bool
+	store := r.from
+	r.from = keyspace.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
+		_, _, isRecord := r.recordOf(d)
+		omits := isRecord && r.shard.group.IsLost(d)
+		metLost = metLost || omits
+		return omits
+	}}
+	described := r.describeItem(name, item, r)
+	r.describeOps(described, item)
+	if r.from = store; metLost {
+		described.CurrentOmitted = true
+		for _, op := range described.Ops {
+			op.Current = nil
+		}
+		if item.State == open {
+			described.Conflict, described.ConflictKey = conflictUnknown, ""
+		}
+	}
+	return described
+}
+
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb.ListStrandedResponse {
 	list, room, work := &pb.ListStrandedResponse{Complete: r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	r.scan(start, end, func(key, value []byte) bool {
@@ -65,8 +91,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb
 			list.Next = idSpelling.EncodeToString(r.rest(key))
 		} else if item := r.itemAskedFor(q, value); item != nil {
 			fetched := r.fetched
-			described := r.describeItem(r.rest(key), item, r)
-			r.describeOps(described, item)
+			described := r.describeListed(r.rest(key), item)
 			work.bytes -= r.fetched - fetched
 			if size := described.SizeVT(); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id

@@ -126,7 +126,7 @@ func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) []byte
 	if stored := c.get(key); !c.inHole(key, stored) {
 		return stored
 	}
-	return standIn(0)
+	return record{}.appendTo(nil) // It may not have existed, so it has no size. A write that fits its quota now did so before.
 }
 
 // LostValues are some that are no longer worth waiting for, by key. Each has the length of its document, if it is a record and that is known.

@@ -72,8 +72,7 @@ func (c *change) withinQuota(tenant string, ops []*pb.Op, before [][]byte) (size
 		return added, nil
 	}
 	if c.holes != nil && (slices.ContainsFunc(before, isStandIn) || c.account.IrreversibleAt > c.state.Replay.After) {
-		c.guess() // the tenant's size counts records whose own is not known
-		return added, nil
+		c.stopReplay(c.account.Outbox.End) // records that lay in holes have freed nothing
 	}
 	return size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
 		"delete some records, or ask an admin to raise its quota", t.size.bytes, q-1, added.bytes)

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"bytes"
-	"math"
+	"maps"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
@@ -15,32 +15,32 @@ import (
 // They have holes, and are never shown to a client. Their only use is to get the writes that have not crossed the link into
 // the other region's ledger. The newest of those are still in the Raft log, so the shard first replays that.
 //
-// The replay is exact for as long as no outcome depends on a hole: a put without a condition does not need the record that
-// it replaces. Such writes get the offsets that they had, so their tokens find them in the ledger. Otherwise the shard guesses
-// that the write was accepted, since an operator can discard an item and cannot bring back a write. From the first guess on,
-// an offset may have been another write's. Those entries are filed under a new incarnation, and their old tokens say `lost`.
-//
-// Without its state or its tenants the shard cannot even guess. It skips the commands, and files them once it is re-seeded (rescue.go).
+// The replay goes on for as long as it is exact, and so gives each write the offset that it had, by which its token finds it in the
+// ledger. A put without a condition does not need the record that it replaces. But one wrong guess at a condition would shift every
+// later ETag, and refuse writes that were acknowledged. So the replay stops at the first outcome that depends on a hole. The
+// commands from there on are filed once the shard has been re-seeded, as requests whose outcome is unknown (rescue.go).
 
 // beginReplay runs as reassembled keys are loaded, before the ends of the logs are looked up.
 func (c *change) beginReplay(stateLost bool) {
-	start, end := c.table(tableTenants)
-	c.holes.TooMany = stateLost || c.state.Replay.GetStateLost() || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, engine.Range{Start: start, End: end}.Overlaps)
-	if c.state.Replay != nil {
-		return // the keys are from a checkpoint or a snapshot of a replay that is under way
+	if r := c.state.Replay; r != nil { // the keys are from a checkpoint or a snapshot of a replay that is under way
+		c.holes.Skipping = r.StoppedAt != 0
+		return
 	}
 	a := c.account
 	if stateLost {
 		c.state.SecondBank = c.hasTenants(keys{prefix: c.prefix, bank: secondBank}) && !c.hasTenants(keys{prefix: c.prefix})
 		c.openBank()
-		c.runs(c.log(c.here), 0, func(first run) bool {
-			a.Outbox.Trimmed, a.Outbox.End = first.first-1, first.first-1
-			return false
+		start, end := c.table(tableRecords)
+		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
+			if r := parseRecord(value); r.origin.Valid() {
+				a.Log(r.origin).End = max(a.Log(r.origin).End, r.offset)
+			}
+			return true
 		})
 	}
 	c.state.Replay = &shardpb.Replay{After: a.Outbox.End, StateLost: stateLost}
-	if c.holes.TooMany || slices.ContainsFunc(c.holes.Ranges, c.swaysOutcomes) {
-		c.guess()
+	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, c.swaysOutcomes) {
+		c.stopReplay(a.Outbox.End)
 	}
 }
 
@@ -62,19 +62,18 @@ func (c *change) swaysOutcomes(hole engine.Range) bool {
 	return !within(c.table(tableRecords)) && !within(c.table(tableUndo)) && !inPast(pb.East) && !inPast(pb.West)
 }
 
-// guess notes that the outbox's next entry, and all after it, may not be the ones that had their offsets.
-func (c *change) guess() {
-	if r := c.state.Replay; r.GuessedFrom == 0 {
-		r.GuessedFrom, c.restated = c.account.Outbox.End+1, true
+// stopReplay skips all further commands. Any entries of the outbox after an offset may not be what the state says that they are.
+func (c *change) stopReplay(sureThrough uint64) {
+	if c.holes != nil && !c.holes.Skipping {
+		c.state.Replay.StoppedAt, c.holes.Skipping = sureThrough+1, true
 	}
 }
 
 // replayed follows each entry of a replay. A command that has failed on a hole is left half done.
-func (c *change) replayed(offsetBefore uint64) {
+func (c *change) replayed(endBefore uint64) {
 	if c.err != nil && !isDamage(c.err) {
 		c.err = nil
-		c.guess()
-		c.state.Replay.GuessedFrom = min(c.state.Replay.GuessedFrom, offsetBefore+1)
+		c.stopReplay(endBefore)
 	}
 	c.restated = true
 }
@@ -93,28 +92,64 @@ func (c *change) inHole(key, stored []byte) bool {
 func (c *change) endReplay(nonce uint64) {
 	c.storeUndos()
 	c.dropStaged()
+	c.recoverDictionaries()
 	a := c.account
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
-	if c.state.Replay.StateLost { // Nothing says which entries the inbox holds, and the spare bank must be empty.
-		c.drop(c.log(c.here.Other()), 0, math.MaxUint64-1)
-		a.Inbox = &ownership.Log{}
+	if c.state.Replay.StateLost { // The spare bank must be empty.
 		c.deleteRange(c.otherBank().span())
 	}
 	c.holes, c.restated = nil, true
 }
 
-// renameGuesses gives a new incarnation to the guessed entries that the ruler lacks. Those up to the end of its inbox are
-// taken to be the ones that it has, or a shard with nothing unsent would file a minute of writes a second time.
-func (c *change) renameGuesses(ruler *ownership.Account) {
-	replay, outbox := c.state.Replay, c.account.Outbox
-	if c.state.Replay = nil; replay.GetGuessedFrom() == 0 {
+// recoverDictionaries takes those that lay in a hole from the entries that were to carry them across the link.
+func (c *change) recoverDictionaries() {
+	if start, end := c.table(tableDictionaries); !slices.ContainsFunc(c.holes.Ranges, engine.Range{Start: start, End: end}.Overlaps) {
 		return
 	}
-	if replay.StateLost {
-		outbox.Spans = ruler.Inbox.CloneVT().Spans
+	var carried [][]byte
+	c.storeRuns()
+	c.runs(c.log(c.here), 0, func(r run) bool {
+		for _, raw := range r.items {
+			carried = append(carried, looseEntry(raw).Dictionaries...)
+		}
+		return true
+	})
+	for _, dictionary := range carried {
+		c.keepDictionary(dictionary)
 	}
-	if first := max(replay.GuessedFrom, outbox.Common(ruler.Inbox)+1); first <= outbox.End {
-		span := &ownership.Span{First: first, Incarnation: c.account.Incarnation, Term: outbox.SpanAt(first).Term, TokenKey: c.state.TokenKey}
-		outbox.Spans = append(slices.DeleteFunc(outbox.Spans, func(s *ownership.Span) bool { return s.First >= first }), span)
+}
+
+// renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the ruler lacks, so that no token is
+// taken for another write's. Those up to the end of the ruler's inbox are presumed to be the ones that it has.
+func (c *change) renameUnsure(ruler *ownership.Account) {
+	rename := func(own, rulers *ownership.Log, unsureFrom uint64) {
+		if first := max(unsureFrom, own.Common(rulers)+1); first <= own.End {
+			span := &ownership.Span{First: first, Incarnation: c.account.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey}
+			own.Spans = append(slices.DeleteFunc(own.Spans, func(s *ownership.Span) bool { return s.First >= first }), span)
+		}
+	}
+	switch a, replay := c.account, c.state.Replay; {
+	case replay.GetStateLost():
+		a.Outbox.Spans, a.Inbox.Spans = ruler.Inbox.CloneVT().Spans, ruler.Outbox.CloneVT().Spans
+		rename(a.Outbox, ruler.Inbox, 0)
+		rename(a.Inbox, ruler.Outbox, 0)
+	case replay.GetStoppedAt() != 0:
+		rename(a.Outbox, ruler.Inbox, replay.StoppedAt)
+	}
+	c.state.Replay = nil
+}
+
+// keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped may need one that never crossed the link.
+func (c *change) keepDictionaries() {
+	kept, spare := map[string][]byte{}, c.otherBank()
+	start, end := c.table(tableDictionaries)
+	c.scan(start, end, func(key, value []byte) bool {
+		kept[string(spare.local(c.portable(key)))] = bytes.Clone(value)
+		return true
+	})
+	for _, key := range slices.Sorted(maps.Keys(kept)) {
+		if c.get([]byte(key)) == nil {
+			c.set([]byte(key), kept[key])
+		}
 	}
 }

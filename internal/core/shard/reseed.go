@@ -21,7 +21,7 @@ const pieceBytes = 256 << 10
 
 func (c *change) beginReseed(ruler *ownership.Account) {
 	a := c.account
-	c.renameGuesses(ruler)
+	c.renameUnsure(ruler)
 	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
 	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
@@ -30,7 +30,10 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
 	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
-	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
+	if c.state.Common, c.state.InboxCommon = common, inboxCommon; !a.Damaged {
+		// Any other shard would have kept its place if the ruler lacked what it has trimmed. A damaged one hands over the records.
+		c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
+	}
 }
 
 // ReadSalvage returns entries of a log from an offset on, as the ruler needs them. It blocks,
@@ -52,7 +55,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*s
 		salvage.StrandedBy, salvage.FollowsInForce = uint64(by), previousBy == 0
 
 		entries := r.entries(origin, first, through, UndoStepEntries, pieceBytes)
-		if len(entries) == 0 && r.err == nil && first > log.Trimmed && (r.view.Damaged || len(lost) > 0) {
+		if len(entries) == 0 && r.err == nil && (r.view.Damaged || len(lost) > 0 && first > log.Trimmed) {
 			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1)), true
 		}
 		undos := r.undoReader(s.region)
@@ -74,11 +77,13 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*s
 	})
 }
 
-// lostEntries makes up for the entries that are missing from an offset on, and at most through another. A record names the
-// entry that wrote it, so each gets those of its puts that still stand. One with none is an entry that has no effect.
+// lostEntries makes up for the entries that are missing from an offset on, and at most through another. One that a rejoin has
+// undone is in the ledger. Otherwise a record names the entry that wrote it, so the entry gets those of its puts that still stand.
+// One of which nothing is left becomes an entry that has no effect.
 func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries [][]byte) {
-	r.runs(r.log(origin), first, func(next run) bool {
-		through = max(first, min(through, next.first-1))
+	readable := max(first, r.view.Log(origin).Trimmed) + 1
+	r.runs(r.log(origin), readable, func(next run) bool {
+		through = min(through, max(next.first, readable)-1)
 		return false
 	})
 	writes := map[uint64]*shardpb.Entry{}
@@ -88,6 +93,16 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries 
 			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
 			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq})
 			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.packed)})
+		}
+		return true
+	})
+	start, end = r.table(tableLedger)
+	r.scan(start, end, func(_, value []byte) bool {
+		item := &shardpb.Item{}
+		r.check(item.UnmarshalVT(value))
+		if item.Origin == origin && first <= item.Offset && item.Offset <= through && r.view.Log(origin).Has(item.Write.Incarnation, item.Offset) {
+			r.loadOps(item)
+			writes[item.Offset], item.Write.Undo = item.Write, nil
 		}
 		return true
 	})

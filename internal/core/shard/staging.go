@@ -84,6 +84,9 @@ func (c *change) switchBank() {
 // adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
 // incarnation because it may have been longer before.
 func (c *change) adopt(ruler *shardpb.State) {
+	if c.account.Damaged {
+		c.keepDictionaries()
+	}
 	c.switchBank()
 	a, state := c.account, c.state
 	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut

@@ -214,6 +214,8 @@ type Builder struct {
 	*draft
 	// damaged are the segments with a value that was given as damaged.
 	damaged map[uint64]bool
+	// unindexed is where Replace keeps the segments of a lost manifest, if anywhere.
+	unindexed string
 }
 
 // Set copies a key, which must be greater than the last, and its value.

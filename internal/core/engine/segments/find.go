@@ -2,7 +2,10 @@ package segments
 
 import (
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/engine"
@@ -60,4 +63,22 @@ func (s *Space) segmentsOnDisk() []uint64 {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	return slices.Concat(slices.Sorted(maps.Keys(s.current.Load().segments)), s.strays)
+}
+
+// KeepUnindexedIn has Replace move the segments of a lost manifest to a folder, and not delete them.
+func (b *Builder) KeepUnindexedIn(dir string) { b.unindexed = dir }
+
+func (s *Space) moveStrays(dir string) error {
+	if dir == "" || len(s.strays) == 0 {
+		return nil
+	}
+	files := s.store.fs
+	err := errors.Join(durable.MakeFolder(files, filepath.Dir(dir)), durable.MakeFolder(files, dir))
+	for _, number := range s.strays {
+		path := s.segmentPath(number)
+		if moveErr := files.Rename(path, filepath.Join(dir, filepath.Base(path))); !errors.Is(moveErr, fs.ErrNotExist) {
+			err = errors.Join(err, moveErr)
+		}
+	}
+	return errors.Join(err, durable.SyncFolder(files, dir))
 }

@@ -79,7 +79,7 @@ func (s *Space) Iterate(within engine.Range) (*Iterator, error) {
 
 // NewBuilder begins other contents for the space, and does not block. The builder never rests, since a snapshot's sender sets its pace.
 func (s *Space) NewBuilder() *Builder {
-	return &Builder{newDraft(emptyVersion(s), false, func() {}), map[uint64]bool{}}
+	return &Builder{draft: newDraft(emptyVersion(s), false, func() {}), damaged: map[uint64]bool{}}
 }
 
 // Replace swaps the space's keys for those of a finished builder, or for none if that is nil,
@@ -91,6 +91,9 @@ func (s *Space) Replace(with *Builder) error {
 	d := newDraft(emptyVersion(s), true, nil)
 	if with != nil {
 		d = with.draft
+		if err := s.moveStrays(with.unindexed); err != nil {
+			return err
+		}
 	} else if err := d.finish(); err != nil {
 		return err
 	}

@@ -2740,8 +2740,8 @@ type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the outbox when it began.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	// The first entry of the outbox that may not be the one which had that offset, or zero.
-	GuessedFrom uint64 `protobuf:"varint,2,opt,name=guessed_from,json=guessedFrom,proto3" json:"guessed_from,omitempty"`
+	// Once it has stopped, the first entry of the outbox that the state cannot vouch for.
+	StoppedAt uint64 `protobuf:"varint,2,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	// No replica could read the State.
 	StateLost     bool `protobuf:"varint,3,opt,name=state_lost,json=stateLost,proto3" json:"state_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2785,9 +2785,9 @@ func (x *Replay) GetAfter() uint64 {
 	return 0
 }
 
-func (x *Replay) GetGuessedFrom() uint64 {
+func (x *Replay) GetStoppedAt() uint64 {
 	if x != nil {
-		return x.GuessedFrom
+		return x.StoppedAt
 	}
 	return 0
 }
@@ -3424,10 +3424,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x12+\n" +
 	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
-	"\v_match_from\"`\n" +
+	"\v_match_from\"\\\n" +
 	"\x06Replay\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
-	"\fguessed_from\x18\x02 \x01(\x04R\vguessedFrom\x12\x1d\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"stopped_at\x18\x02 \x01(\x04R\tstoppedAt\x12\x1d\n" +
 	"\n" +
 	"state_lost\x18\x03 \x01(\bR\tstateLost\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +

@@ -1029,7 +1029,7 @@ func (m *Replay) CloneVT() *Replay {
 	}
 	r := new(Replay)
 	r.After = m.After
-	r.GuessedFrom = m.GuessedFrom
+	r.StoppedAt = m.StoppedAt
 	r.StateLost = m.StateLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3792,8 +3792,8 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.GuessedFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuessedFrom))
+	if m.StoppedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppedAt))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -5310,8 +5310,8 @@ func (m *Replay) SizeVT() (n int) {
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
-	if m.GuessedFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuessedFrom))
+	if m.StoppedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoppedAt))
 	}
 	if m.StateLost {
 		n += 2
@@ -11365,9 +11365,9 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuessedFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAt", wireType)
 			}
-			m.GuessedFrom = 0
+			m.StoppedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11377,7 +11377,7 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GuessedFrom |= uint64(b&0x7F) << shift
+				m.StoppedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18140,9 +18140,9 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuessedFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAt", wireType)
 			}
-			m.GuessedFrom = 0
+			m.StoppedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18152,7 +18152,7 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GuessedFrom |= uint64(b&0x7F) << shift
+				m.StoppedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
