@@ -255,9 +255,10 @@ func TestTheKeysOfErasedReplicasAreHandedOverIfNoOthersCanBeRead(t *testing.T) {
 }
 
 // Only the third replica has the writes, of which most are no longer in its Raft log. It has lost the first page of its index,
-// with its applied index, its state, its dictionary and the start of its outbox.
+// with its applied index, its state and the start of its outbox.
 func TestTheNewestKeysAreHandedOverEvenIfTheirCheckpointCannotBeTold(t *testing.T) {
 	c := stocked(t)
+	c.pushOutOfTheRaftLog() // so that the dictionary is older than the cut
 	c.cut()
 	old := c.disks(east)
 	c.pushOutOfTheRaftLog()
@@ -351,13 +352,16 @@ func TestAShardWhoseDisksRefuseReadsWaitsForThem(t *testing.T) {
 	c.readsEverywhere(west, "x", scrambled("new x"))
 }
 
-// The entry of the write to "y" is gone from all three outboxes, and its record is not.
+// The entry of the write to "y" is gone from all three outboxes, and its record is not. Of another write nothing is left.
 func TestARejoinThatMeetsALostEntryFilesWhatItsRecordsTell(t *testing.T) {
 	c := stocked(t)
 	c.cut()
-	unsent := c.putEach("x", "y", "z")
+	unsent := c.putEach("x", "gone", "y", "z")
+	gone := unsent["gone"]
+	delete(unsent, "gone")
 	c.checkpoint()
 	c.kill(east)
+	c.spoilEverywhere("new gone", east)
 	c.awaitOwner("acme", west)
 	for _, n := range c.nodes[east] {
 		c.spoilShardZero(n, func(_ string, data []byte) {
@@ -369,6 +373,7 @@ func TestARejoinThatMeetsALostEntryFilesWhatItsRecordsTell(t *testing.T) {
 	c.start(east)
 	c.healsItself()
 	equal(c, "the ledger", fmt.Sprint(c.filed()), fmt.Sprint(unsent))
+	c.expect(pb.Code_CODE_LOST, west, get("acme", "gone", gone))
 }
 
 func TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed(t *testing.T) {

@@ -101,8 +101,10 @@ const (
 // rests on something that later entries do not take back.
 func (a *Account) Fate(p Position) Fate {
 	log := a.Log(p.Origin)
-	switch {
-	case log.StrandingOf(p.Incarnation, p.Offset) != nil:
+	switch stranding := log.StrandingOf(p.Incarnation, p.Offset); {
+	case stranding.GetLost():
+		return Lost
+	case stranding != nil:
 		return Stranded
 	case log.Has(p.Incarnation, p.Offset):
 		return Served

@@ -88,13 +88,22 @@ func (l *Log) StrandPast(cut uint64, term Term) {
 
 // Strand marks one entry, which the other region has undone, and returns the stranding that now holds it.
 func (l *Log) Strand(incarnation, offset uint64, term Term) *Stranding {
+	return l.strand(incarnation, offset, term, false)
+}
+
+// StrandLost is Strand for an entry of which damage has left nothing.
+func (l *Log) StrandLost(incarnation, offset uint64, term Term) {
+	l.strand(incarnation, offset, term, true)
+}
+
+func (l *Log) strand(incarnation, offset uint64, term Term, lost bool) *Stranding {
 	for _, s := range l.Strandings {
-		if s.Incarnation == incarnation && s.Last+1 == offset && Term(s.Term) == term {
+		if s.Incarnation == incarnation && s.Last+1 == offset && Term(s.Term) == term && s.Lost == lost {
 			s.Last = offset
 			return s
 		}
 	}
-	s := &Stranding{Incarnation: incarnation, First: offset, Last: offset, Term: uint64(term)}
+	s := &Stranding{Incarnation: incarnation, First: offset, Last: offset, Term: uint64(term), Lost: lost}
 	l.Strandings = append(l.Strandings, s)
 	return s
 }

@@ -262,10 +262,12 @@ type Stranding struct {
 	// How many of its oldest entries the region that wrote them has yet to undo.
 	ToUndo uint64 `protobuf:"varint,5,opt,name=to_undo,json=toUndo,proto3" json:"to_undo,omitempty"`
 	// What has been filed.
-	Writes        uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
-	Moves         uint64 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`
-	Creations     uint64 `protobuf:"varint,8,opt,name=creations,proto3" json:"creations,omitempty"`
-	Quotas        uint64 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Writes    uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
+	Moves     uint64 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`
+	Creations uint64 `protobuf:"varint,8,opt,name=creations,proto3" json:"creations,omitempty"`
+	Quotas    uint64 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	// Nothing was left of these entries to file.
+	Lost          bool `protobuf:"varint,90,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *Stranding) GetQuotas() uint64 {
 		return x.Quotas
 	}
 	return 0
+}
+
+func (x *Stranding) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // Account is what a shard tells its twin in the other region about itself.
@@ -579,7 +588,7 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12#\n" +
-	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xe8\x01\n" +
+	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xfc\x01\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -589,7 +598,8 @@ const file_internal_core_ownership_ownership_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xe2\x04\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x12\n" +
+	"\x04lost\x18Z \x01(\bR\x04lost\"\xe2\x04\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +

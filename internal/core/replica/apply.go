@@ -140,6 +140,8 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
 	if nonce := nonceIn(e, kindMarker); j.meetsMarker(position{e.GetTerm(), e.GetIndex()}, nonce != 0) {
 		return !j.diverged && yield(Entry{Reassembled: nonce})
+	} else if nonce != 0 {
+		return yield(Entry{Superseded: true})
 	} else if roster := rosterIn(e); roster != nil {
 		j.applied.Roster = roster
 	} else if restart := restartIn(e); restart != nil {

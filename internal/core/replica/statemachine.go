@@ -54,7 +54,7 @@ type StateMachine interface {
 	Close()
 }
 
-// Entry is a committed entry: a proposal's data, a Restart, a Branch or a Reassembled. Data is part of a larger
+// Entry is a committed entry: a proposal's data, a Restart, a Branch, or news of a reassembly. Data is part of a larger
 // buffer, so copy what is to be kept for long.
 type Entry struct {
 	Data    []byte
@@ -65,6 +65,8 @@ type Entry struct {
 	Branch uint64
 	// Reassembled is a random number, not zero. It says that the state, which has Holes, has had all the entries that it can. See reassemble.go.
 	Reassembled uint64
+	// Superseded tells a state with Holes that the entries from here on were applied to another, which was reassembled earlier.
+	Superseded bool
 }
 
 // Restart is a new leader's first entry in a group that formed from nothing, or in which more than

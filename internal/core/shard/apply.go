@@ -59,6 +59,8 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 		switch {
 		case e.Reassembled != 0:
 			c.endReplay(e.Reassembled)
+		case e.Superseded:
+			c.stopReplay(end)
 		case c.holes != nil && c.holes.Skipping:
 		case e.Restart != nil:
 			c.restart(*e.Restart)

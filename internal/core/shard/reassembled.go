@@ -92,7 +92,6 @@ func (c *change) inHole(key, stored []byte) bool {
 func (c *change) endReplay(nonce uint64) {
 	c.storeUndos()
 	c.dropStaged()
-	c.recoverDictionaries()
 	a := c.account
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
 	if c.state.Replay.StateLost { // The spare bank must be empty.
@@ -101,27 +100,12 @@ func (c *change) endReplay(nonce uint64) {
 	c.holes, c.restated = nil, true
 }
 
-// recoverDictionaries takes those that lay in a hole from the entries that were to carry them across the link.
-func (c *change) recoverDictionaries() {
-	if start, end := c.table(tableDictionaries); !slices.ContainsFunc(c.holes.Ranges, engine.Range{Start: start, End: end}.Overlaps) {
-		return
-	}
-	var carried [][]byte
-	c.storeRuns()
-	c.runs(c.log(c.here), 0, func(r run) bool {
-		for _, raw := range r.items {
-			carried = append(carried, looseEntry(raw).Dictionaries...)
-		}
-		return true
-	})
-	for _, dictionary := range carried {
-		c.keepDictionary(dictionary)
-	}
-}
-
 // renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the ruler lacks, so that no token is
 // taken for another write's. Those up to the end of the ruler's inbox are presumed to be the ones that it has.
 func (c *change) renameUnsure(ruler *ownership.Account) {
+	if c.holes != nil {
+		return // this is an earlier re-seed, which is being replayed
+	}
 	rename := func(own, rulers *ownership.Log, unsureFrom uint64) {
 		if first := max(unsureFrom, own.Common(rulers)+1); first <= own.End {
 			span := &ownership.Span{First: first, Incarnation: c.account.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey}

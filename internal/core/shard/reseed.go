@@ -133,7 +133,12 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
 				c.keepSalvaged(e.CloneVT())
 			}
-			c.fileReceived(&filed, p, ownership.Term(cmp.Or(s.StrandedBy, branch)), e)
+			if by := ownership.Term(cmp.Or(s.StrandedBy, branch)); s.Incomplete && e.Kind == shardpb.Kind_KIND_RESTART {
+				log.StrandLost(p.Incarnation, p.Offset, by)
+				c.restated = true
+			} else {
+				c.fileReceived(&filed, p, by, e)
+			}
 			news = true
 		}
 		follows = p.Incarnation
