@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
@@ -61,6 +62,9 @@ func (c *connection) send(batch []byte) error {
 func (c *connection) receive() (*pb.ResponseBatch, error) {
 	if cap(c.frame) > bufferBytes {
 		c.frame = nil
+	}
+	if header, err := c.reader.Peek(frames.HeaderBytes); err == nil { // A node is taken at its word, which spares the copies of a room that doubles.
+		c.frame = slices.Grow(c.frame[:0], min(frames.Length(header), limits.BatchBytes))
 	}
 	isError, err := frames.Read(c.reader, &c.frame, 2*limits.MessageBytes)
 	switch {

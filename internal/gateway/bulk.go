@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"hash/maphash"
+	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -55,4 +58,23 @@ func (b *bulk) end(f *flow, response *pb.Response) {
 	if f.underWay.Add(-1); response.SizeVT() >= bulkBytes {
 		f.bulkUntil.Store(int64(time.Since(b.started) + bulkTime))
 	}
+}
+
+// yielding returns connections that go to the back of Go's queue at each read. Answers are received outside any turn, and a
+// connection that always has more of them would keep its thread for 10 ms at a time, while a caller's turn takes a hundredth of that.
+func yielding(dial dialer) dialer {
+	return func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
+		conn, err := dial(ctx, to, address)
+		if err != nil {
+			return nil, err
+		}
+		return yieldingConn{conn}, nil
+	}
+}
+
+type yieldingConn struct{ net.Conn }
+
+func (c yieldingConn) Read(p []byte) (int, error) {
+	runtime.Gosched()
+	return c.Conn.Read(p)
 }

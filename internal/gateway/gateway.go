@@ -84,12 +84,13 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer grpcListener.Close()
-	nodes, err := c.connect(region)
+	dial := c.dialer(region)
+	nodes, err := c.connect(region, dial)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	defer nodes.Close()
-	bulkNodes, err := c.connect(region)
+	bulkNodes, err := c.connect(region, yielding(dial))
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
@@ -131,7 +132,7 @@ func (c Config) listen(setting, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (c Config) connect(region pb.Region) (*client.Client, error) {
+func (c Config) connect(region pb.Region, dial dialer) (*client.Client, error) {
 	layout, err := clusterfile.Read(c.Cluster)
 	if err != nil {
 		return nil, err
@@ -140,11 +141,16 @@ func (c Config) connect(region pb.Region) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial := func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
+	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true})
+}
+
+type dialer = func(ctx context.Context, to pb.Region, address string) (net.Conn, error)
+
+func (c Config) dialer(region pb.Region) dialer {
+	return func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
 		if c.Proxy == "" || to == region {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 		return process.DialThrough(ctx, c.Proxy, "gateway-"+region.Name(), address)
 	}
-	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true})
 }

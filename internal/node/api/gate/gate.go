@@ -49,7 +49,7 @@ const (
 type Gate struct {
 	usage      *quota.Usage
 	processors int
-	wide       bool // no turn yields to a core
+	wide       bool // a turn that finds a slot free does not yield
 	started    time.Time
 	lookDue    atomic.Int64
 	wasCrowded atomic.Bool
@@ -78,12 +78,13 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 	return g
 }
 
-// Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. Strangers have as few
-// slots as at a node, and the others so many that they wait only behind turns that have been preempted.
+// Wide returns the gate of a process that has no core to keep a processor for, such as a gateway. It has so many slots
+// that a turn seldom waits, except in a flood. Go then shares the processors between the holders, so strangers may have half of them.
 func Wide(usage *quota.Usage, processors int) *Gate {
-	const slotsPerProcessor = 32
+	const slotsPerProcessor = 8
 	g := New(usage, processors, slotsPerProcessor*processors)
 	g.slots, g.usual, g.wide = g.most, g.most, true
+	g.queues[Stranger].most = g.most / 2
 	return g
 }
 
@@ -156,9 +157,7 @@ func (t *Turn) Begin(kind Kind, payer quota.Payer) bool {
 	}
 	select {
 	case <-t.granted:
-		if !t.gate.wide { // Behind a wide gate Go's queue is long, and the strangers' one slot would spend all its time in it.
-			runtime.Gosched()
-		}
+		runtime.Gosched()
 		return true
 	case <-t.gone:
 		t.abandon()
