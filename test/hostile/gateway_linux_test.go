@@ -15,8 +15,9 @@ func TestAttacksOnAGateway(t *testing.T) {
 		"routes": func(a *assault) {
 			a.flood(4, a.tokens[hog], 0, batch(limits.BatchRequests, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}))
 		},
-		"large lists":    func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(256, list(hog, ""))) },
-		"made-up tokens": madeUpTokens,
+		"large lists":                           func(a *assault) { a.flood(1, a.tokens[hog], pause, batch(256, list(hog, ""))) },
+		"made-up tokens":                        madeUpTokens,
+		"calls left unread on many connections": func(a *assault) { callsLeftUnread(a, 300) },
 	} {
 		t.Run(name, func(t *testing.T) { s.withstand(t, attack) })
 	}

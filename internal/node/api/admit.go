@@ -46,11 +46,7 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 		s.meter.unknown.count(refusal.Code)
 		return auth.Hash{}, nil, refusal
 	}
-	if s.config.Upstream != nil { // which may have to ask a node
-		from.pause()
-		defer from.resume()
-	}
-	hash, caller, refusal := s.identify(ctx, token)
+	hash, caller, refusal := s.identify(ctx, from, token)
 	if refusal == nil && from.usedBy(caller.Name) {
 		// One read can bring two hundred calls. The rest of them must not be served in the strangers' slot, and at their cost.
 		if from.pause(); !from.resume() {
@@ -60,13 +56,18 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 	return hash, caller, refusal
 }
 
-func (s *Server) identify(ctx context.Context, token string) (hash auth.Hash, caller *pb.Credential, refusal *pb.Error) {
-	hash = auth.HashOf(token)
-	if s.config.Upstream != nil {
-		refusal = s.config.Upstream.Learn(ctx, token, hash)
-	}
-	if refusal == nil {
-		caller, refusal = s.keyring.Identify(hash)
+// identify gives up the connection's turn if a gateway has to ask a node about the token.
+func (s *Server) identify(ctx context.Context, from *connection, token string) (auth.Hash, *pb.Credential, *pb.Error) {
+	hash := auth.HashOf(token)
+	caller, refusal := s.keyring.Identify(hash)
+	if refusal != nil && s.config.Upstream != nil {
+		from.pause()
+		if refusal = s.config.Upstream.Learn(ctx, token, hash); refusal == nil {
+			caller, refusal = s.keyring.Identify(hash)
+		} else {
+			from.hadItsChance()
+		}
+		from.resume()
 	}
 	if refusal != nil {
 		s.meter.unknown.count(refusal.Code)

@@ -157,6 +157,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 	case s.memory.Reserve(more):
 		a.held.Bytes += more.Bytes
 	default:
+		s.holdInPlaceOf(more)
 		a.Response = &pb.Response{Id: p.id, Body: &pb.Response_Error{Error: errNoMemory}}
 		a.size = a.SizeVT()
 	}
@@ -166,6 +167,18 @@ func (b *batch) answerSized(response *pb.Response) int {
 	}
 	b.deliver(a)
 	return size
+}
+
+// holdInPlaceOf fills a payer's share for a second, in place of an answer that did not fit in it. The answer was made, and perhaps
+// carried from another node, for nothing. If dropping it left the payer room to ask again, that would go on at the network's speed.
+func (s *Server) holdInPlaceOf(dropped quota.Holding) {
+	held := quota.Holding{Payer: dropped.Payer}
+	for dropped.Bytes /= 2; dropped.Bytes > smallAnswer; dropped.Bytes /= 2 {
+		if s.memory.Reserve(dropped) {
+			held.Bytes += dropped.Bytes
+		}
+	}
+	s.releaseLater(held)
 }
 
 func shedByBackend(refusal *pb.Error) bool {

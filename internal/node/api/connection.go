@@ -119,6 +119,10 @@ func (c *connection) Write(p []byte) (int, error) {
 	c.writing.Store(false)
 	_, payer := c.payer()
 	c.table.usage.Charge(payer, time.Duration(n)*sendByteTime)
+	if err != nil {
+		// gRPC would go on to serve the thousands of calls that the caller left in the buffers, though it can answer none.
+		_ = c.Close()
+	}
 	return n, err
 }
 

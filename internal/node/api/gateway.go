@@ -48,7 +48,7 @@ func (shared *sharedStream) proven() bool { return shared.holder.Load() != stran
 
 func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
 	defer shared.from.hadItsChance()
-	_, caller, refusal := s.identify(ctx, token)
+	_, caller, refusal := s.identify(ctx, shared.from, token)
 	if refusal == nil && len(shared.shown) < 2 && !slices.Contains(shared.shown, caller.Name) {
 		shared.shown = append(shared.shown, caller.Name)
 		slices.Sort(shared.shown)

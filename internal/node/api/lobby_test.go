@@ -121,6 +121,16 @@ func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {
 	}
 }
 
+func TestAConnectionWhoseAnswersCannotBeSentIsClosed(t *testing.T) {
+	table, _ := opener()
+	near, far := net.Pipe()
+	c := table.open(remote{near, "192.0.2.1"})
+	far.Close()
+	if _, err := c.Write([]byte("an answer")); err == nil || !c.isClosed() {
+		t.Errorf("the write got %v, and the connection's calls may go on", err)
+	}
+}
+
 func TestAddressesTakeTurnsInTheLobby(t *testing.T) {
 	table, _ := opener()
 	var waiting []*newcomer
