@@ -39,7 +39,7 @@ var mutants = []mutant{
 	},
 	{
 		"count the node's own delay against a stranger",
-		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", " && c.allowance.Load() != strangerAllowance", ""}},
+		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", " && c.heard.Load()", ""}},
 		catcher{"internal/node/api", "TestNoStrangerIsClosedForTimeThatTheNodeTook"},
 	},
 	{

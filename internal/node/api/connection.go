@@ -97,7 +97,7 @@ func (c *connection) Read(p []byte) (int, error) {
 		c.pause()
 	}
 	n, err := c.Conn.Read(p)
-	c.allowance.Add(-int64(max(n, leastRead)))
+	c.noteRead(n)
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {
 		if c.wasRead = true; !c.resume() {
@@ -107,18 +107,22 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// sendByteTime is what a byte takes to encrypt and to give to the kernel. A write cannot be timed, since it may wait for the caller.
-const sendByteTime = time.Nanosecond
+// A write is charged for the time that it took, but for no more than the kernel could need. The rest was a wait for the caller.
+const (
+	longestSend     = 100 * time.Microsecond
+	longestSendByte = 2 * time.Nanosecond
+)
 
 func (c *connection) Write(p []byte) (int, error) {
 	if c.onProbation() {
 		c.postponeDeadlines(limits.HeaderTime)
 	}
+	began := time.Now()
 	c.writing.Store(true)
 	n, err := c.Conn.Write(p)
 	c.writing.Store(false)
 	_, payer := c.payer()
-	c.table.usage.Charge(payer, time.Duration(n)*sendByteTime)
+	c.table.usage.Charge(payer, min(time.Since(began), longestSend+time.Duration(n)*longestSendByte))
 	if err != nil {
 		// gRPC would go on to serve the thousands of calls that the caller left in the buffers, though it can answer none.
 		_ = c.Close()

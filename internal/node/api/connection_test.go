@@ -99,11 +99,15 @@ func TestTheCredentialThatHoldsMostLosesConnections(t *testing.T) {
 func TestStrangersCrowdOutOnlyStrangersFromTheirOwnAddress(t *testing.T) {
 	table, open := opener()
 	application, slowOperator, firstOfMany := open("192.0.2.2", "shop", 7<<20), open("192.0.2.1", "", 0), open("192.0.2.2", "", 0)
-	slowOperator.hadItsChance()
-	firstOfMany.hadItsChance()
+	stall := func(c *connection) {
+		c.heard.Store(true)
+		c.hadItsChance()
+	}
+	stall(slowOperator)
+	stall(firstOfMany)
 	for range longStall - 1 {
 		for range 10 {
-			open("192.0.2.2", "", 0).hadItsChance()
+			stall(open("192.0.2.2", "", 0))
 		}
 		table.evictStalled(1000, 1000)
 	}

@@ -71,7 +71,6 @@ func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
 func (t *connections) open(accepted net.Conn) *connection {
 	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, closed: make(chan struct{})}
 	c.turn = c.newTurn()
-	c.allowance.Store(strangerAllowance)
 	boundUnsent(c.socket)
 	t.mu.Lock()
 	t.opened++

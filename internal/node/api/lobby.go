@@ -213,7 +213,7 @@ func (t *connections) evictStalled(needed, urgent int) {
 			}
 			excess += c.bytes
 			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too.
-			if c.stalls++; c.stalls >= patience && c.allowance.Load() != strangerAllowance {
+			if c.stalls++; c.stalls >= patience && c.heard.Load() {
 				worst = append(worst, c.connection)
 			}
 		}

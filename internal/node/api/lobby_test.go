@@ -131,6 +131,19 @@ func TestAConnectionWhoseAnswersCannotBeSentIsClosed(t *testing.T) {
 	}
 }
 
+func TestAHandshakeThatIsHalfSentIsChargedFor(t *testing.T) {
+	const sent = 64 << 10
+	table, _ := opener()
+	near, far := net.Pipe()
+	c := table.open(remote{near, "192.0.2.1"})
+	defer c.Close()
+	go far.Write(make([]byte, sent))
+	must(io.ReadFull(c, make([]byte, sent)))
+	if held := table.strangers.held.Load(); held < connectionBytes+sent {
+		t.Errorf("it is charged for %d bytes", held)
+	}
+}
+
 func TestAddressesTakeTurnsInTheLobby(t *testing.T) {
 	table, _ := opener()
 	var waiting []*newcomer

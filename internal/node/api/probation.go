@@ -13,9 +13,11 @@ import (
 // probation is the start of a connection, until its first token has been judged. It tells the time that the caller takes from the
 // time that the node takes, so that only the first counts: toward eviction (see lobby), and toward the deadline for the headers.
 type probation struct {
-	allowance        atomic.Int64 // of bytes; negative once the probation is over
-	heard            atomic.Bool  // it has had a turn
-	reading, writing atomic.Bool
+	judged atomic.Bool
+	// received is the bytes that were read until then, and buffered is what the connection is charged for them.
+	received, buffered atomic.Int64
+	heard              atomic.Bool // it has had a turn
+	reading, writing   atomic.Bool
 	// These say whether the server has set a deadline.
 	readTimed, writeTimed atomic.Bool
 
@@ -23,11 +25,23 @@ type probation struct {
 	stalls int           // belongs to the lobby
 }
 
-// strangerAllowance is more bytes than any caller sends before its token, with its handshake. A read takes leastRead of it.
+// A caller sends usualBytes at most before its token is read: a handshake, and a TLS record that has the headers. One that has sent
+// twice that is no longer on probation. A read counts for leastRead, so that nobody can send them one by one.
 const (
-	strangerAllowance = 48 << 10
-	leastRead         = 2 << 10
+	usualBytes = 24 << 10
+	leastRead  = 2 << 10
 )
+
+// noteRead charges for bytes beyond the usual, twice as a buffer's room doubles. TLS would keep a hello of 64 KiB, and tell nobody.
+func (c *connection) noteRead(bytes int) {
+	if c.judged.Load() {
+		return
+	}
+	if beyond := min(c.received.Add(int64(max(bytes, leastRead)))-usualBytes, int64(bytes)); beyond > 0 {
+		c.buffered.Add(2 * beyond)
+		c.hold(2 * int(beyond))
+	}
+}
 
 // stalling reports whether it is the caller's own doing that the connection is still a stranger's: it has had its chance to show a
 // token, or the node is waiting for it. Bytes stay in the kernel until reading is cleared, so a goroutine that runs late is no stall.
@@ -43,9 +57,14 @@ func (c *connection) stalling() bool {
 }
 
 // hadItsChance notes that a request has been judged. If the connection is still a stranger's, that is no longer for want of being heard.
-func (c *connection) hadItsChance() { c.allowance.Store(-1) }
+func (c *connection) hadItsChance() {
+	if !c.judged.Load() {
+		c.judged.Store(true)
+		c.hold(-int(c.buffered.Swap(0)))
+	}
+}
 
-func (c *connection) onProbation() bool { return c.allowance.Load() >= 0 }
+func (c *connection) onProbation() bool { return !c.judged.Load() && c.received.Load() <= 2*usualBytes }
 
 func (c *connection) isStranger() bool {
 	kind, _ := c.payer()
