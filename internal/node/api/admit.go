@@ -175,12 +175,32 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 		deliver(refusal.Response())
 		return
 	}
-	caller := l.caller
 	if deadline, has := ctx.Deadline(); has {
 		p.request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
+	a, answered := s.ask(ctx, l, p)
+	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Payer: p.held.Payer, Bytes: a.lacked}) {
+		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only a read is dropped, so it can be made again.
+		l.turn.Begin(l.from.payer())
+		a, answered = s.ask(ctx, l, p)
+	}
+	defer s.memory.Release(a.held)
+	if !answered || !l.turn.Begin(l.from.payer()) {
+		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
+		refusal.OutcomeUnknown = p.writes
+	} else if !p.writes { // A read may have waited, and must not show what was written after its caller was revoked.
+		refusal = s.keyring.Recheck(l.caller)
+	}
+	if refusal != nil {
+		a.Response = refusal.Response()
+	}
+	deliver(a.Response)
+}
+
+// ask gives a lone request to the backend, ends the turn, and waits for the answer unless the call ends first.
+func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bool) {
 	replies := make(chan answer, 1)
-	b := s.newBatch(ctx.Done(), caller, []pass{p}, loneCopies, func(a answer) {
+	b := s.newBatch(ctx.Done(), l.caller, []pass{p}, loneCopies, func(a answer) {
 		a.Response = a.CloneVT()
 		replies <- a
 	})
@@ -188,20 +208,10 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	l.turn.End()
 	select {
 	case a := <-replies:
-		defer s.memory.Release(a.held)
-		if l.turn.Begin(l.from.payer()) {
-			// A read may have waited, and must not show what was written after its caller was revoked.
-			if refusal := s.keyring.Recheck(caller); refusal != nil && !p.writes {
-				a.Response = refusal.Response()
-			}
-			deliver(a.Response)
-			return
-		}
+		return a, true
 	case <-ctx.Done():
 		// The backend may still work on it, so it keeps its memory.
 		go func() { s.memory.Release((<-replies).held) }()
+		return answer{}, false
 	}
-	refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
-	refusal.OutcomeUnknown = p.writes
-	deliver(refusal.Response())
 }

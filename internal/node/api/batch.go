@@ -45,6 +45,8 @@ type answer struct {
 	// held is to be released from the server's memory once the answer has left. An operator's holds nothing.
 	held    quota.Holding
 	toWrite bool
+	// lacked is how many more bytes its payer needed, if it is a refusal in place of an answer that did not fit.
+	lacked int
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
@@ -158,6 +160,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 		a.held.Bytes += more.Bytes
 	default:
 		s.holdInPlaceOf(more)
+		a.lacked = more.Bytes
 		a.Response = &pb.Response{Id: p.id, Body: &pb.Response_Error{Error: errNoMemory}}
 		a.size = a.SizeVT()
 	}

@@ -82,7 +82,7 @@ func (t *task) start(then func()) {
 		for turn := s.gate.NewTurn(t.gone); len(t.passes) > 0; then = func() {} {
 			// The next answer is likely to be as large as the last, and is not made until there is room for it.
 			if next := (quota.Holding{Payer: t.payer, Bytes: t.copies * int(t.bulky.Load())}); next.Bytes > 0 {
-				s.await(t.gone, t.payer, t.arrived, func() bool { return s.memory.Fits(next) })
+				s.await(t.gone, t.payer, t.arrived.Add(quota.BurstPatience), func() bool { return s.memory.Fits(next) })
 			}
 			turn.Begin(gate.Reading, t.payer) // If the caller has gone, the reads are only refused.
 			t.read()

@@ -215,3 +215,26 @@ func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 	conn.Close()
 	await(func() bool { return s.memory.Held() == 0 })
 }
+
+// Its size is not known until it has been made, so it cannot wait for room beforehand as a write does.
+func TestACallWhoseAnswerDoesNotFitWaitsForRoom(t *testing.T) {
+	backend, held := holding()
+	s, _ := start(t, backend)
+	hoard, large := quota.Holding{Payer: quota.PayerOf(auth.Bootstrap, "acme"), Bytes: memoryBytes/2 - 1<<20}, make([]byte, 1<<20)
+	s.memory.Charge(hoard)
+	homeport, failed := pb.NewHomeportClient(dial(t, s)), make(chan error)
+	go func() {
+		_, err := homeport.Get(bearing(t, adminToken), &pb.GetRequest{Tenant: "acme", Key: "k"})
+		failed <- err
+	}()
+	(<-held)(record(large))
+	s.memory.Release(hoard)
+	select {
+	case reply := <-held:
+		reply(record(large))
+		must(0, <-failed)
+	case err := <-failed:
+		t.Errorf("the call ended with %v", err)
+	}
+	await(func() bool { return s.memory.Held() == 0 })
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -28,10 +29,10 @@ func newMemoryLines() *memoryLines {
 	return m
 }
 
-// await waits until try succeeds, the caller has gone, or a request that came at some instant has waited as long as a burst may.
-func (s *Server) await(gone <-chan struct{}, payer quota.Payer, arrived machine.Instant, try func() bool) {
+// await waits until try succeeds, the caller has gone, or the deadline has passed.
+func (s *Server) await(gone <-chan struct{}, payer quota.Payer, deadline machine.Instant, try func() bool) {
 	line := s.memoryLines.lines[maphash.Comparable(s.memoryLines.seed, payer)%uint64(len(s.memoryLines.lines))]
-	tooLate := time.NewTimer(quota.BurstPatience - s.now().Sub(arrived))
+	tooLate := time.NewTimer(deadline.Sub(s.now()))
 	defer tooLate.Stop()
 	select {
 	case line <- struct{}{}:
@@ -52,12 +53,26 @@ func (s *Server) await(gone <-chan struct{}, payer quota.Payer, arrived machine.
 	}
 }
 
+// awaitRoom reserves memory for an answer, and reports whether there was room in time.
+func (s *Server) awaitRoom(gone <-chan struct{}, h quota.Holding) (reserved bool) {
+	s.await(gone, h.Payer, s.now().Add(patienceFor(h)), func() bool {
+		reserved = s.memory.Reserve(h)
+		return reserved
+	})
+	return reserved
+}
+
+// patienceFor is how long a request may wait for memory. Those ahead of a large one are large too, and may take as long as it would.
+func patienceFor(h quota.Holding) time.Duration {
+	return quota.BurstPatience + limits.TimeForSize(h.Bytes/loneCopies)
+}
+
 // admitLater goes on trying to admit a request that was refused for want of memory, and has been parked. It is called
 // outside any turn, and returns outside one.
 func (s *Server) admitLater(gone <-chan struct{}, refused pass, admit func() (pass, *pb.Error)) (p pass, refusal *pb.Error) {
 	p, refusal = refused, errNoMemory
 	began, turn := s.now(), s.gate.NewTurn(gone)
-	s.await(gone, refused.held.Payer, began, func() bool {
+	s.await(gone, refused.held.Payer, began.Add(patienceFor(refused.held)), func() bool {
 		if s.memoryOf(&refused).Fits(refused.held) && turn.Begin(gate.Serving, refused.held.Payer) {
 			p, refusal = admit()
 			turn.End()
