@@ -49,6 +49,8 @@ func (c *connection) stalling() bool {
 	switch {
 	case !c.onProbation():
 		return true
+	case c.handled.Load(): // The read that net/http keeps open may have begun before the handler did.
+		return false
 	case c.writing.Load():
 		return wouldWait(c.socket, unix.POLLOUT)
 	default:
