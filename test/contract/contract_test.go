@@ -40,7 +40,7 @@ func testContract(t *testing.T, options local.Options) {
 	run("open-routes", testOpenRoutes)
 	run("bad-input", testBadInput)
 	run("roles", testRoles)
-	if !options.Gateways { // They reach both regions, and go around a cut: see test/gateway.
+	if !options.Gateways { // They hold a write until a cut can be told from a death: see test/gateway.
 		run("cut", testCut)
 	}
 	run("credentials", testCredentials)

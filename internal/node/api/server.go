@@ -5,7 +5,8 @@
 // From there all take one path, in admit.go: they are authorized, given memory, validated, and handed to the backend (batch.go).
 //
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
-// socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go).
+// socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go). A new connection is a
+// stranger's until it has shown a token (probation.go), and waits for room among the others (lobby.go).
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
@@ -15,6 +16,7 @@
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
 //   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
 //     to a payer or to a connection.
+//   - A new connection is never closed for time that the node took to hear it.
 //   - No token is logged, and a node keeps none other than as a hash.
 package api
 
