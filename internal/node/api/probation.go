@@ -101,7 +101,7 @@ func (c *connection) postponeDeadlines(fromNow time.Duration) {
 		_ = c.Conn.SetReadDeadline(time.Now().Add(fromNow))
 	}
 	if c.writeTimed.Load() {
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(fromNow))
+		_ = c.SetWriteDeadline(time.Now().Add(fromNow))
 	}
 }
 
