@@ -43,6 +43,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [A snapshot outruns the log](a-snapshot-outruns-the-log.md): catching up under load, a shard that does not fit twice, and deletes on a full disk
 - [No stream outlives a freeze](streams-and-freezes.md): the last place where a write could wait unseen
 - [Repair never destroys](repair-never-destroys.md): mending a value by its checksum, and what to do when no replica has it
+- [A shard that cannot be repaired](a-shard-that-cannot-be-repaired.md): putting three damaged replicas together, to hand their writes to the other region
 - [Entries that leave a log](entries-that-leave-a-log.md): one rule for keeping them, and a way from a damaged Raft log to the ledger
 
 ## Speed and size

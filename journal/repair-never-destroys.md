@@ -151,8 +151,8 @@ If that failed, a replica at first copied the later entries to a file in `given-
 | 4442, 9422 | A node that was given one new replica lost the proof that its others were current, and then waited for an operator | Mended |
 | 20036 | A rewind started Raft with a commit index behind the checkpoint, and the node panicked | Mended |
 | 5554 | A rewind met an unreadable entry. The intact entries beyond it were then only in memory, apparently because their segments were being retired, and a kill lost them | [Mended](entries-that-leave-a-log.md) |
-| 7609 | Two replicas were erased, the third had a lost record, and a re-seed cannot pass one | **Open** |
-| 8016 | Only a node with a ruined store had the newest checkpoint, and its followers refuse its snapshot for ever | **Open** |
+| 7609 | Two replicas were erased, the third had a lost record, and a re-seed cannot pass one | [Mended](a-shard-that-cannot-be-repaired.md) |
+| 8016 | Only a node with a ruined store had the newest checkpoint, and its followers refuse its snapshot for ever | [Mended](a-shard-that-cannot-be-repaired.md) |
 
 A seed takes another course whenever the code changes, so replay the open ones at `29e1bb8`.
 
@@ -160,12 +160,9 @@ The race detector found a mistake of ours in the mirrors. Under it the in-memory
 
 ## What is left
 
-- A snapshot stores a value that was written off as zeros, which destroys the receiver's remains of it.
 - What damage to the Raft log can still cost is listed [in its own entry](entries-that-leave-a-log.md#what-is-left).
-- A shard stops in one region if the same value is lost on its three replicas and they need it to apply an entry *again*, or if both copies of its index are damaged on all three, even in different pages.
-  Nothing is deleted then, but nothing merges the three. [An operator can have it re-seeded](../docs/runbooks/damaged-data.md), which gives up the writes that had not crossed the link.
-- It stops too if its only sound replicas have been erased for missing restarts and the log has been trimmed, and a rejoin stops if a stranded entry is lost on all three.
-- A replica whose index is damaged in both copies does not supply the values that only that part of the index locates.
+- What a shard can still lose or wait for, when no replica can be repaired, is listed [in another](a-shard-that-cannot-be-repaired.md#what-is-left).
+- A replica that has lost part of its index finds a value there only by another replica's remains of it, and by reading all its segments. On a large shard its answer may come too late.
 - The search of the logs needs a value's remains, with sound bytes around its documents. It cannot help if no disk returns any.
 - A log is trimmed whether or not the checkpoint that replaces it has been damaged since, as long as nobody has noticed. Damage that nobody reads is found at a start, or within a day by compaction.
 - Two replicas that are held, with the third down, stay held until it returns if it has the only copy of what they need.

@@ -123,6 +123,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestADirectoryOfWhichNothingCanBeReadFormsAfresh"},
 	},
 	{
+		"repair: replay a log past a condition on a lost record",
+		[]edit{{"shard/commit.go", "c.stopReplay(c.account.Outbox.End)", ""}},
+		catcher{"internal/core", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
+	},
+	{
+		"repair: hand over only what a damaged shard has not trimmed",
+		[]edit{{"shard/reseed.go", "inboxCommon; !a.Damaged {", "inboxCommon; true {"}},
+		catcher{"internal/core", "TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten"},
+	},
+	{
 		"repair: undo a write over a lost record",
 		[]edit{{"ownership/meet.go", ", a.IrreversibleAt)", ")"}},
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},

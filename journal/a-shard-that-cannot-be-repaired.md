@@ -1,0 +1,60 @@
+# A shard that cannot be repaired
+
+2027-01-05
+
+## The problem
+
+[Repair](repair-never-destroys.md) needs a sound copy of a value, or a replica that can send a snapshot. A shard could have neither, and then stopped for good in one region although
+the other region was whole. We knew of five ways: the same value lost on three replicas and needed by an acknowledged write; the state or both manifests lost on all three; a different
+page of the index lost on each; the only sound replicas erased for missing a restart; and a rejoin that met a lost entry. Five of 15,000 seeds with damaged disks ended so, and two earlier ones.
+The remedy was for an operator to move the shard's files aside, which gave up every write that had not crossed the link.
+
+## The options
+
+| Way | Why not, or why |
+|---|---|
+| Do by machine what the runbook did | It is a few lines, and destroys the unsent writes, which are nearly always intact |
+| Each replica sends its own outbox to the other region, and the group then starts empty | The ledger would merge the three for free. But it needs a shard that speaks to its peer outside Raft, and it misses the newest writes, which are only in the Raft log |
+| Merge the three stores exactly, and go on | It would need no other region. But checkpoints are at different indexes, and nothing says whether a page changed between two of them. A wrong guess is a wrong answer |
+| **Merge them inexactly, use the result only to hand over, and be re-seeded** | The surrender, the salvage and the re-seed already exist. An inexact state is harmless, since no client sees it |
+
+We built only the last. When every member has been stuck for 20 s, the leader copies one checkpoint and fills its holes from the others (`replica/reassemble.go`). The shard replays its log
+on that copy and gives way (`shard/reassembled.go`). The test for "stuck" names no cause, so it also covers causes that we have not thought of. A directory has no writes to hand over,
+so its replicas erase themselves and it forms afresh.
+
+It never begins while a disk only refuses reads, while the other region has nothing, or while that region has damage that would stop a snapshot.
+
+Two more rules let a re-seed pass what is lost. A salvage makes up for a lost entry from the records that name it, or from the ledger. A snapshot sends a stand-in for a lost record, so
+that the receiver refuses it and does not say that it is missing. That removed the waits in which a lost entry held up a rejoin, and a lost record held up a shard's whole outbox.
+
+## What we got wrong
+
+- **We first guessed at conditions.** The replay took a condition on a lost record to be met, and went on. A review showed that one wrong guess shifts every later offset, and so every ETag,
+  after which the replay refuses writes that were acknowledged. It now stops at the first doubt, and the remaining commands are [filed as requests](entries-that-leave-a-log.md).
+- **The marker cannot be committed first.** Followers that need a snapshot take no entries, so the leader must have a state to send before the group can agree to use it.
+- **The first version could stop both regions.** With bad index pages on all six replicas, each region could give way to one that could not send a snapshot. A shard now says so when it greets.
+- **A shard that could not read its state gave way to a peer that lacked entries which it had trimmed,** and the re-seed destroyed their records. The salvage now hands those records over.
+- **Filling a hole takes one key beyond it,** because replicas cut a log into different runs. At first that key hid all of the first replica's keys before it, which could be a whole outbox.
+- **The entry that stood for a lost one counted as stranded,** so its token pointed to a ledger that did not have it. The simulator's checker found that. The token now says `lost`.
+- **We blamed the simulator for seed 1022005054,** since at the end no disk had the record intact, and we began to soften its fault. But at the start of the last process the record had been in a
+  segment of the Raft log, just below the log's base. The search now reads trimmed entries that are still on the disk, and the fault is as it was.
+- Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
+
+## What we saw
+
+Any change gives a seed another course, so we put each mend on the commit at which its seed failed. Seeds 1022006358, 1022007935, 1022009976 and 1021008016 then pass by a reassembly, and
+1021007609, 1022000826 and 1022005054 without one. `go test ./internal/core -run 'Ledger|Indexes|HandsOver|HandedOver|IsReseeded|FormsAfresh|HoldUp'` tells each kind of case as a story.
+
+## What is left
+
+- **A shard still stops, and keeps all that it has, if the other region cannot re-seed it:** that region is empty or damaged likewise, or is known to lack entries which this one has trimmed.
+  That holds even if each page of the index is sound on two replicas. Stamping each page with the index at which it last changed would allow an exact merge in most such cases.
+- If the other region loses its disks between the surrender and the snapshot, each shard waits for the other.
+- A shard that cannot read its state gives way even to a peer that has long been away. The records written since go to the ledger, as puts. The deletes and the creations of tenants are lost.
+- An unsent write is lost if the part of the index that locates it is lost on all three replicas, and the Raft log has dropped it. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
+  The same holds for the documents that were packed with a dictionary which is lost in that way.
+- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Only the listed loss says that it may be incomplete.
+- Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too.
+- A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
+- A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
+- A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
