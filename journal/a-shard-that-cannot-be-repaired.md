@@ -37,7 +37,9 @@ that the receiver refuses it and does not say that it is missing. That removed t
 - **Filling a hole takes one key beyond it,** because replicas cut a log into different runs. At first that key hid all of the first replica's keys before it, which could be a whole outbox.
 - **The entry that stood for a lost one counted as stranded,** so its token pointed to a ledger that did not have it. The simulator's checker found that. The token now says `lost`.
 - **We blamed the simulator for seed 1022005054,** since at the end no disk had the record intact, and we began to soften its fault. But at the start of the last process the record had been in a
-  segment of the Raft log, just below the log's base. The search now reads trimmed entries that are still on the disk, and the fault is as it was.
+  segment of the Raft log, just below the log's base. The search now reads trimmed entries that are still on the disk, and that seed passes with the fault as it was.
+  A sweep in which every run returns to old disks did then find the fault at fault, once in some 1,500 runs. The one disk that had a record had it damaged, and no file in either region had it whole from that moment on.
+  The simulator now flips such a record's bits back, and no others.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
 ## What we saw

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -112,13 +113,42 @@ func (f *fault) damageRecords() {
 		for range min(len(tags), mostFlips) {
 			if tag := pick(f.rand, tags...); len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
 				h.records[tag] = append(h.records[tag], p)
-				flipped := []byte(tag)
-				flipped[len(h.records[tag])] ^= 0x80
-				f.replace(p, []byte(tag), flipped)
+				f.replace(p, []byte(tag), flipped(tag, len(h.records[tag])))
 			}
 		}
 	}
+	f.spareLastCopies()
 	f.restartSome()
+}
+
+func flipped(tag string, at int) []byte {
+	b := []byte(tag)
+	b[at] ^= 0x80
+	return b
+}
+
+// spareLastCopies is for a region that has returned to old disks. Those may be of different moments, so that the node which
+// damageRecords spares is from before a record was written, and every log has dropped it. No system can read a record that is
+// intact on no disk of either region, so its bits are flipped back.
+func (f *fault) spareLastCopies() {
+	h, intact := f.harm[f.region], map[string]bool{}
+	if h == nil || f.regionLost != f.region {
+		return
+	}
+	for _, p := range slices.Concat(f.nodes[pb.East], f.nodes[pb.West]) {
+		for _, path := range slices.Concat(p.files(storeDir), p.files(logDir)) {
+			for _, tag := range market.PaddingTag.FindAllString(string(p.contents(path)), -1) {
+				intact[tag] = true
+			}
+		}
+	}
+	for _, tag := range slices.Sorted(maps.Keys(h.records)) {
+		for i, p := range h.records[tag] {
+			if !intact[tag] {
+				f.replace(p, flipped(tag, i+1), []byte(tag))
+			}
+		}
+	}
 }
 
 func (f *fault) replace(p *process, text, with []byte) {

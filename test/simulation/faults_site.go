@@ -74,4 +74,5 @@ func (f *fault) swapRegionDisks(empty bool) {
 	for _, p := range f.nodes[f.region] {
 		p.swapDisk(empty)
 	}
+	f.spareLastCopies()
 }
