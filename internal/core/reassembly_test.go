@@ -309,21 +309,33 @@ func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
 	c.readsEverywhere(west, "b", scrambled("b"))
 }
 
-// Neither region could send the other a snapshot, so neither may give way.
-func TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan(t *testing.T) {
+// stockedWithBadIndexes returns a cluster whose replicas in some regions have lost a page of the index that no write needs.
+func stockedWithBadIndexes(t *testing.T, regions ...pb.Region) *cluster {
 	c := stocked(t)
 	for i := range 300 {
 		c.must(east, put("acme", fmt.Sprint("k", i), fmt.Sprintf(`"small %d."`, i), ""))
 	}
 	c.checkpoint()
 	c.checkpoint()
-	for _, region := range []pb.Region{east, west} {
+	for _, region := range regions {
 		for _, n := range c.nodes[region] {
 			n.kill()
 			c.spoilText(n, "small 150.")
 		}
 		c.start(region)
 	}
+	return c
+}
+
+func TestAShardThatStillServesIsReseededIfEveryIndexIsDamaged(t *testing.T) {
+	c := stockedWithBadIndexes(t, east)
+	c.healsItself()
+	c.readsEverywhere(east, "k150", `"small 150."`)
+}
+
+// Neither region could send the other a snapshot, so neither may give way.
+func TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan(t *testing.T) {
+	c := stockedWithBadIndexes(t, east, west)
 	c.Run(50 * time.Second)
 	c.readsEverywhere(east, "a", scrambled("a"))
 	c.readsEverywhere(west, "a", scrambled("a"))

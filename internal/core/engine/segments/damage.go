@@ -135,11 +135,11 @@ func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return nil
 }
 
-// Damaged reports whether Damage lists a key.
+// Damaged reports whether Damage lists a key, or the index if the key is empty.
 func (s *Space) Damaged(key []byte) bool {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
-	return s.damage.values[string(key)] != nil
+	return s.damage.values[string(key)] != nil || len(key) == 0 && s.damage.index != nil
 }
 
 // ForgetDamage takes the values that a Save has overwritten or deleted off that list.
