@@ -45,6 +45,9 @@ Each replica sends the leader the writes that it gave up, and keeps their segmen
 - **Both regions may each have lost an entry.** Our first version skipped the other region's batches, since that region sends them again. But a write in West's lost entry may be intact only in a batch beyond East's gap.
   Such writes are now filed too, once it is plain that they will not come again.
 
+A second review found that one bit still cost every write of its entry, which under load is hundreds. Each proposal now has four bytes of checksum, and the intact ones of a damaged entry are filed too.
+We follow only the chain of lengths, and do not search the bytes for proposals, since a tenant could put forged ones in a document.
+
 An item cannot have the token that its client was given, since the offset in that depended on the lost entry. The token is answered `lost`, and the item is found by its tenant and its key.
 
 ## Smaller mends
@@ -55,8 +58,10 @@ An item cannot have the token that its client was given, since the offset in tha
 
 ## What is left
 
-- The writes in an entry that is damaged in all three logs are lost, unless a checkpoint or the other region has them, or the three copies can be put together. One entry holds all the writes of one round of Raft. A loss window is reported.
+- A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
+- The other writes of its entry are lost with it if, on all three disks, the damage is to the entry's index or term or to a length before them. So they are if no entry follows, if a start did not keep the damaged record
+  (the same bounds apply), or if the nodes found the damage while they were running. The loss window covers them.
 - Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.
 - A write may be filed although it is in force: if the outbox has been trimmed past it and the last write that survived is not among the same run of entries, or if an operator vouched for the region while the other had the write.
 - A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.

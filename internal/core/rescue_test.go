@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -212,4 +213,30 @@ func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *tes
 	}
 	c.restartWith(east, c.disks(east)) // which forgets the writes that it had unpacked
 	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document(100))
+}
+
+func TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	var keys []string
+	for i := range 16 {
+		keys = append(keys, fmt.Sprint(i))
+	}
+	answered, n := 0, c.nodes[east][0]
+	for _, key := range keys {
+		n.core.Submit("test", []*pb.Request{put("acme", key, scrambled(key), "")}, func(*pb.Response) { answered++ })
+	}
+	c.eventually("all are answered", func() bool { return answered == len(keys) })
+	c.must(east, put("acme", "last", `1`, ""))
+	c.loseEntry(east, "7")
+	c.heal()
+	c.converge()
+	c.Run(5 * time.Second)
+	for _, item := range c.ledger(west) {
+		c.must(east, force(item.Id))
+	}
+	for _, key := range slices.Delete(keys, 7, 8) {
+		c.readsEverywhere(east, key, scrambled(key))
+	}
+	c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "7", ""))
 }

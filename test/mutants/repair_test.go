@@ -168,6 +168,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway"},
 	},
 	{
+		"repair: rescue a write that is itself damaged",
+		[]edit{{"replica/scraps.go", "bytes.Equal(framed, appendProposal(nil, len(proposal), proposal))", "!d.bad && !bytes.Equal(proposal, nil)"}},
+		catcher{"internal/core", "TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger"},
+	},
+	{
 		"repair: rescue writes that the group has applied",
 		[]edit{{"replica/rescue.go", "if !inHistory(g.applied, w.Entry) {", "if true {"}},
 		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},

@@ -153,7 +153,7 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		return j.pass(v)
 	} else if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
 		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
-			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+			if proposal := d.proposal(); !j.skips(p) && !yield(Entry{Data: proposal}) {
 				j.failedOn = p
 				return false
 			}

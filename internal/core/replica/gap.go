@@ -213,6 +213,7 @@ func (g *Group) fillGap() {
 func (g *Group) dropFragment(f *fragment) {
 	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
 	g.gapSearch = gapSearch{turn: g.gapSearch.turn}
+	g.log.keepIntactProposals(f)
 	g.log.giveUp(f)
 }
 

@@ -11,7 +11,8 @@ import (
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
-// loseAnEntry damages one entry in all three logs, and returns the acknowledged values after it once the group has gone on.
+// loseAnEntry damages one entry in all three logs, and returns the acknowledged values from there on once the group has gone on.
+// The damage is to the entry's last byte, which is no part of its value.
 func loseAnEntry(c *cluster, whileDown func()) (later []string) {
 	c.start(c.nodes...)
 	c.checkpoint()
@@ -20,7 +21,7 @@ func loseAnEntry(c *cluster, whileDown func()) (later []string) {
 	lost, before := c.leader(0).group.log.last().index, len(c.history[0])
 	c.write(3)
 	c.settle()
-	later = slices.Clone(c.history[0][before:])
+	later = slices.Clone(c.history[0][before-1:])
 	store, places := c.node("a").host.logs, map[*node]location{}
 	for _, n := range c.nodes {
 		places[n] = n.lists[0].group.log.slot(lost).at

@@ -137,7 +137,7 @@ func (s *logStore) readKept(id GroupID, k *replicapb.Kept) (found []*fragment, w
 		whole = whole && read
 		for at, body := range intactRecords(data[:to], location{segment: number, offset: uint32(min(from, to))}, salt) {
 			d := decoder{rest: body}
-			if kind, group := d.number(), GroupID(d.number()); group == id && (kind == recordEntry || kind == recordKept) {
+			if kind, group := d.number(), GroupID(d.number()); group == id && (kind == recordEntry || kind == recordKept || kind == recordPartial && k.Reason == overtaken) {
 				found = withEntry(found, d.entry(d.number()), d.number(), at)
 			}
 		}

@@ -69,6 +69,7 @@ const (
 	recordRetired = 6
 	recordKept    = 7 // an entry that is no part of the log; see kept.go
 	recordPadding = 8
+	recordPartial = 9 // the intact proposals of a damaged entry; see scraps.go
 )
 
 const (

@@ -76,7 +76,7 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
 	if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
 		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
-			if !yield(d.bytes()) {
+			if !yield(d.proposal()) {
 				return false
 			}
 		}

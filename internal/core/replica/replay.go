@@ -372,7 +372,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 		r.firstScrap[id] = len(r.scraps)
 	}
 	switch kind {
-	case recordStart, recordKept, recordPadding:
+	case recordStart, recordKept, recordPadding, recordPartial:
 		return !d.bad
 	case recordRetired:
 		r.retired = uint32(id)

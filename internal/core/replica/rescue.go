@@ -119,7 +119,7 @@ func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	})
 }
 
-// extractWrites returns the writes of each fragment that has any. It blocks.
+// extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
 func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
 	type source struct {
@@ -128,9 +128,13 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 	}
 	var proposals []Proposal
 	var sources []source
+	run := 0
 	for i, f := range fragments {
+		if i > 0 && fragments[i-1].last() != (position{f.termBefore, f.first - 1}) {
+			run = i
+		}
 		for _, e := range f.entries {
-			order, from := e.GetIndex()<<placeBits, source{i, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
+			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
 			yieldProposals(e, func(data []byte) bool {
 				proposals, sources, order = append(proposals, Proposal{order, data}), append(sources, from), order+1
 				return true

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -66,4 +67,30 @@ func entryAmong(own []scrap, others [][]byte, id GroupID, want position) *fragme
 		}
 	}
 	return nil
+}
+
+// keepIntactProposals keeps what can be saved of the entry before a fragment that is given up. An entry holds a whole round's
+// proposals, and each has a checksum of its own, so that damage to one does not cost the others. What is left is no entry
+// of any log, and is only for the ledger.
+func (l *raftLog) keepIntactProposals(f *fragment) {
+	for _, s := range l.scraps {
+		d := decoder{rest: s.body()}
+		kind, group, index, term, _, _ := d.number(), GroupID(d.number()), d.number(), d.number(), d.number(), d.number()
+		d.take(1) // this, the entry's type and its length may be what is damaged
+		if kind != recordEntry || group != l.id || (position{term, index}) != (position{f.termBefore, f.first - 1}) {
+			continue
+		}
+		data := []byte{kindProposals}
+		for len(d.rest) > 0 {
+			framed := d.rest
+			proposal := d.proposal()
+			if framed = framed[:len(framed)-len(d.rest)]; bytes.Equal(framed, appendProposal(nil, len(proposal), proposal)) {
+				data = append(data, framed...)
+			}
+		}
+		if len(data) > 1 {
+			at := l.store.writeEntryAs(recordPartial, l.id, &raftpb.Entry{Term: &term, Index: &index, Data: data}, 0)
+			l.keep(overtaken, &fragment{slots: []slot{{term, at}}})
+		}
+	}
 }
