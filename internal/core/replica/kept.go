@@ -30,7 +30,7 @@ const (
 	beyondGap = replicapb.Kept_BEYOND_GAP
 	// givenUp entries may be acknowledged writes that the group has gone on without.
 	givenUp = replicapb.Kept_GIVEN_UP
-	// overtaken entries are given up too, and fill no gap. The log has gone on since, perhaps in the same terms.
+	// overtaken entries are given up too, and fill no gap. They are not whole, or the log has gone on since, perhaps in the same terms.
 	overtaken = replicapb.Kept_OVERTAKEN
 )
 
