@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -35,4 +36,17 @@ func TestTenantsThatAreNotCachedAreWrittenTakenOverAndReseeded(t *testing.T) {
 	c.converge()
 	writeAndRead(east, east, "3")
 	c.owns(west, tenants)
+}
+
+func TestANodeMakesOneDigestAtATime(t *testing.T) {
+	const shards, slowest = 48, 100 * time.Millisecond
+	c := newCluster(t, func(config *core.Config) { config.Shards = shards })
+	for _, n := range c.nodes[east] {
+		n.machine.Slowness = slowest
+	}
+	began := c.Now()
+	c.must(east, &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{}}})
+	if took := c.Now() - began; took < shards*slowest/4 {
+		t.Errorf("%d digests of up to %v each took %v together", shards, slowest, took)
+	}
 }

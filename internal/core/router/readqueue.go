@@ -66,7 +66,7 @@ func (r *Router) queueRead(j *job, s *shard.Shard) {
 		return response.SizeVT()
 	}}
 	if request.GetDigest() != nil {
-		r.runReads([]reading{read}, func() {}) // Only an admin may ask for it, and it would keep a worker for minutes.
+		r.queueDigest(read)
 	} else {
 		r.enqueue(read)
 	}

@@ -80,6 +80,7 @@ type Router struct {
 	// These keep one caller from taking the node.
 	intake       intake
 	reads        readQueue
+	digests      []reading
 	passedMemory *quota.Memory // of the requests that other nodes have passed on
 	tenantMemory shard.TenantMemory
 }

@@ -40,7 +40,7 @@ type tenantDigest struct {
 	records, ledger sum
 }
 
-// digestPageTenants is how many tenants a digest has in memory at a time. A region makes those of all its shards at once.
+// digestPageTenants is how many tenants a digest has in memory at a time.
 const digestPageTenants = 1000
 
 // digest scans what is stored, and trusts nothing that is kept in memory.
