@@ -64,6 +64,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [A store without a memtable](no-memtable.md): recent changes in a hash table, and whole tables for Pebble
 - [The store](the-store.md): Pebble, bbolt and our own, alone and on a cluster
 - [An index over segments](an-index-over-segments.md): the design of our own store, and the cache that it made needless
+- [More data and more tenants than memory](more-than-memory.md): a cache of tenants, and the takeover and the digest that grew with them too
 - [Compress a document once](packing-documents.md): dictionaries at the leader, and whether the full size fits its disks
 - [What a read costs](what-a-read-costs.md): shared dictionaries, a larger cache, and an iterator that did not help
 - [Cells of three](placement-in-cells.md): placing shards so that a node has two peers

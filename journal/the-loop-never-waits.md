@@ -66,4 +66,4 @@ A page was rewritten once its deltas had cost as much as its base. A deletion is
 ## Not measured
 
 The case that showed the wait for checkpoints had 4 million keys and a process held to 896 MiB. It was not run again. With a million keys, 4,000 updates a second and the kernel's cache dropped twice a second, the old code did not
-fall behind either. (Once every write read what it replaces, that load had a write p99 of 34 ms on the loop and 20 ms on workers, in one run each.) Nothing was done about the memory that a million small tenants take.
+fall behind either. (Once every write read what it replaces, that load had a write p99 of 34 ms on the loop and 20 ms on workers, in one run each.) Both that case and a million small tenants were [run later](more-than-memory.md).
