@@ -643,13 +643,28 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut"},
 	},
 	{
+		"give up a write that has been proposed",
+		[]edit{{"router/job.go", "return max(limits.OutcomeWait, ", "return max(0, "}},
+		catcher{"internal/core", "TestAFloodOnSlowMachinesIsServedOrShed"},
+	},
+	{
+		"take a busy owner for a silent one",
+		[]edit{{"mirror/farwrite.go", "return max(a.Began, a.to.reachedAt)", "return a.Began"}},
+		catcher{"internal/core", "TestAForwardedWriteOutlastsABusyOwner"},
+	},
+	{
+		"send a flood as it comes",
+		[]edit{{"call/turns.go", "return q.window.flying+q.size < q.window.bytes", "return true"}},
+		catcher{"internal/core", "TestACredentialThatFillsANarrowLinkFailsNobodyElse"},
+	},
+	{
 		"drop a far write's expiry",
 		[]edit{{"mirror/farwrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
 		catcher{"internal/core", "TestAFarWriteThatIsDeliveredLateIsNotApplied"},
 	},
 	{
 		"order a large far write after a pause",
-		[]edit{{"mirror/largewrite.go", "receipt.GetStored() && mr.m.Now() < until()", "receipt.GetStored()"}},
+		[]edit{{"mirror/largewrite.go", "if receipt.GetStored() && mr.m.Now() < until() {", "if a.Began = mr.m.Now(); receipt.GetStored() {"}},
 		catcher{"internal/core", "TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied"},
 	},
 	{
