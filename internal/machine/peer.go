@@ -77,12 +77,12 @@ const (
 	LaneData
 	LaneCalls
 	LaneReads
-	LaneLarge
+	LanePages
 	LaneBulk
 )
 
 // ForCallers reports whether a lane carries callers' requests and answers, which nothing in the core bounds.
-func (l Lane) ForCallers() bool { return l == LaneCalls || l == LaneReads || l == LaneLarge }
+func (l Lane) ForCallers() bool { return l == LaneCalls || l == LaneReads || l == LanePages }
 
 // Lane returns the lane that the topic travels on.
 func (t Topic) Lane() Lane {
@@ -93,9 +93,9 @@ func (t Topic) Lane() Lane {
 		return LaneCalls
 	case TopicFarRead:
 		return LaneReads
-	case TopicFarBody, TopicFarPage:
-		return LaneLarge
-	case TopicSnapshot, TopicSeed, TopicAtlas, TopicRepair, TopicGap:
+	case TopicFarPage:
+		return LanePages
+	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas, TopicRepair, TopicGap:
 		return LaneBulk
 	default:
 		return LaneControl

@@ -10,7 +10,7 @@ import (
 
 // An attempt expires within a second (farwrite.go), which is too soon for a megabyte on a slow link or a new connection.
 //
-// A large write therefore crosses in two steps. First goes its body, by a lane for large messages, and the receiver
+// A large write therefore crosses in two steps. First goes its body, by the bulk lane, and the receiver
 // only stores it. A body does nothing by itself, so it needs no expiry, and giving it up is always a
 // clean refusal. Then goes a small order that names the body, and that expires like any far write.
 
