@@ -141,10 +141,9 @@ func TestACredentialThatFloodsRemoteReadsFailsNobodyElses(t *testing.T) {
 				return request
 			}
 			n, own, hogs := c.nodes[west][0], read("acme", "2"), read("hog", noise(0, load.bytes/2))
-			c.readsFrom(east, n, own.CloneVT(), "2")
 			c.floodAs("hog", n, load.underWay, func(int) *pb.Request { return hogs.CloneVT() })
-			for range 4 {
-				c.Run(300 * time.Millisecond)
+			for i := range 5 { // The first comes while the node is still making its first remote read of the shard.
+				c.Run(time.Duration(1+5*i) * 20 * time.Millisecond)
 				c.readsFrom(east, n, own.CloneVT(), "2")
 			}
 		})

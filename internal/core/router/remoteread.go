@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/quota"
@@ -61,7 +62,7 @@ func (r *Router) passRemote(j *job, why *pb.Response) bool {
 	if j.source != client || j.remoteHops > 0 || r.remote.floors[j.Group] != 0 {
 		return r.askRemote(j, why, func(*routerpb.Answer) {})
 	}
-	group := j.Group
+	group, actor := j.Group, j.Actor
 	if waiting, seeking := r.remote.seeking[group]; seeking {
 		if len(waiting) >= mostSeeking || remoteWeight(j.GetRequest()) == 0 {
 			return false
@@ -69,16 +70,20 @@ func (r *Router) passRemote(j *job, why *pb.Response) bool {
 		j.fallback, r.remote.seeking[group] = why, append(waiting, j)
 		return true
 	}
-	asked := r.askRemote(j, why, func(a *routerpb.Answer) { r.soughtFloor(group, a) })
+	asked := r.askRemote(j, why, func(a *routerpb.Answer) { r.soughtFloor(group, actor, a) })
 	if asked {
 		r.remote.seeking[group] = nil
 	}
 	return asked
 }
 
-// soughtFloor lets go the reads that waited for a floor. If there still is none, one of them goes for it.
-func (r *Router) soughtFloor(group uint32, a *routerpb.Answer) {
+// soughtFloor lets go the reads that waited for a floor. If there still is none, one of them goes for it, and if possible
+// another credential's: the last may have failed because it was one of a flood, or asked for more than the link could carry in time.
+func (r *Router) soughtFloor(group uint32, actor string, a *routerpb.Answer) {
 	waiting := r.remote.seeking[group]
+	if i := slices.IndexFunc(waiting, func(j *job) bool { return !j.answered() && j.Actor != actor }); i > 0 {
+		waiting[0], waiting[i] = waiting[i], waiting[0]
+	}
 	delete(r.remote.seeking, group)
 	for _, j := range waiting {
 		switch {
