@@ -77,6 +77,7 @@ sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/
 - [One gate](one-gate.md): slots beneath the protocols, and one account in place of a list of prices
 - [Strangers and the node's own time](strangers-and-the-nodes-own-time.md): an honest connection was closed for a delay that was the node's; a lobby, stalls in place of a clock, and new connections at a gateway
 - [What got past the gate](what-got-past-the-gate.md): the peers' port, work that outlived its connection, the link, tenants without end, and a slow neighbour that was our own test
+- [A flood queues behind itself](a-flood-queues-behind-itself.md): a window between nodes, writes that are given up for silence and not for slowness, and the test that failed twice
 - [What decoding and waiting may cost](decoding-and-waiting.md): a request is measured before it is decoded; closing a connection freed nothing; idle strangers; floods of creations
 - [Waiting in front of Raft](admission.md): a lease lost to an overload; fairness between tenants; short pauses
 - [Pacing catch-up](pacing-catch-up.md): fixed against adaptive

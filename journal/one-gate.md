@@ -21,7 +21,7 @@ queued those answers without limit. Meanwhile honest callers met the defences: 4
 - **A shed request keeps its memory for a second.** That replaces the price for being shed. The memory is the only window between a caller and other nodes.
 - **Any question that names no tenant is weighed as one for every shard,** unless it is listed as cheap. The list used to be of the dear ones.
 
-One pace is left, in `router/readqueue.go`: nothing tells the router when an answer has left for another node, so bulky answers are still spaced by their size.
+One pace is left, in `router/readqueue.go`: nothing tells the router when an answer has left for another node, so bulky answers are still spaced by their size. (A [window](a-flood-queues-behind-itself.md) has since replaced it.)
 
 ## What was measured
 
