@@ -11,7 +11,7 @@ We wrote a deterministic story for each, or a random one where we could not gues
 |---|---|---|
 | A process that dies before its first sync forgets that the watermark showed an old disk | Real. The standing word then covered the disk, and three acknowledged writes were lost | The log records it, durably, before the watermark is cleared |
 | `vouch region` stands until the other directory answers | Real. A shard that came back on old disks long after the vouch answered `not_found` for an acknowledged write | A vouch covers only the replicas that were open when it was given |
-| A node that sleeps between a commit and its answer may acknowledge a stranded write | Real in `model/terms.pml`. In the code it also takes a large write, since a small one times out after 3 s, and we did not build that whole run | A write is acknowledged only under the lease that it was proposed under |
+| A node that sleeps between a commit and its answer may acknowledge a stranded write | Real in `model/terms.pml`. In the code it must all happen before the write times out, and we did not build that whole run | A write is acknowledged only under the lease that it was proposed under |
 | Two departed replicas may both revive a group | They do, and that is harmless. But 1 of 2,000 random runs lost writes with no report, for another reason | Voters that are all empty wait for the reviver, and a follower owes its leader's doubt |
 | `judgeLeftOut` and `eraseOutdated` were never reviewed | Both are right, but each could be misled: one run lost writes on true words, and in another the group never elected a leader | A lineage keeps every mark, and an heir that is below its floor compares logs again |
 | The alarm for a lost entry of the outbox outlasts the repair | It ended, and came back for 5 s at the next checkpoint | A checkpoint takes what it overwrites off the store's list of damage |
