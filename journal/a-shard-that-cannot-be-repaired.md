@@ -56,7 +56,7 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - An unsent write is lost if the part of the index that locates it is lost on all three replicas, and the Raft log has dropped it. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
   The same holds for the documents that were packed with a dictionary which is lost in that way.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Only the listed loss says that it may be incomplete.
-- Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too.
+- Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.

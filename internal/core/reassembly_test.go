@@ -150,9 +150,9 @@ func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
 	}
 }
 
-// spoilState kills a region, and damages the state of shard 0 on each of its nodes.
-func (c *cluster) spoilState(region pb.Region) {
-	for _, n := range c.nodes[region] {
+// spoilState kills some nodes, and damages the state of shard 0 on each.
+func (c *cluster) spoilState(nodes []*node) {
+	for _, n := range nodes {
 		var tokenKey []byte
 		for s := range n.core.Copies {
 			tokenKey = s.State().TokenKey
@@ -168,7 +168,7 @@ func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
 	c.putEach("x", "y")
 	c.checkpoint()
 	c.putEach("z")
-	c.spoilState(east)
+	c.spoilState(c.nodes[east])
 	c.start(east)
 	c.healsItself()
 	equal(c, "the number of stranded writes", len(c.filed()), 3)
@@ -272,18 +272,30 @@ func TestTheNewestKeysAreHandedOverEvenIfTheirCheckpointCannotBeTold(t *testing.
 	}
 }
 
-// East cannot read its state, so it cannot tell beforehand that West lacks a write whose entry it has trimmed.
+// No replica in East can load the shard, so none can tell beforehand that West lacks a write whose entry East has trimmed.
 func TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten(t *testing.T) {
-	c := stocked(t)
-	old := c.disks(west)
-	c.putEach("x")
-	c.checkpoint()
-	c.checkpoint()
-	c.spoilState(east)
-	c.restartWith(west, old)
-	c.start(east)
-	c.healsItself()
-	equal(c, "the number of stranded writes", len(c.filed()), 1)
+	for name, spoil := range map[string]func(*cluster){
+		"without its state": func(c *cluster) { c.spoilState(c.nodes[east]) },
+		"without its tenants": func(c *cluster) {
+			for _, n := range c.nodes[east] {
+				n.kill()
+				c.spoilText(n, "tacme")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stockedWithBadIndexes(t)
+			old := c.disks(west)
+			c.putEach("f")
+			c.checkpoint()
+			c.checkpoint()
+			spoil(c)
+			c.restartWith(west, old)
+			c.start(east)
+			c.healsItself()
+			equal(c, "the number of stranded writes", len(c.filed()), 1)
+		})
+	}
 }
 
 // East has the only copy of the records, so it keeps what it has and waits.

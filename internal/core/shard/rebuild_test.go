@@ -73,3 +73,9 @@ func TestAValueIsTakenFromTheReseedThatBroughtIt(t *testing.T) {
 	seed := &shardpb.Seed{Keys: [][]byte{l.keys.portable(key)}, Values: [][]byte{value}}
 	checkRebuilt(t, l, key, value, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: seed}})
 }
+
+func TestAZeroedRunHasNoItems(t *testing.T) {
+	if items := parseRun(1<<20, make([]byte, 4096)).items; len(items) > 0 {
+		t.Fatalf("it has %d", len(items))
+	}
+}

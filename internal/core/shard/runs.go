@@ -43,6 +43,9 @@ func parseRun(last uint64, value []byte) (r run) {
 		if value = uvarints(value, &size); value == nil || size > uint64(len(value)) {
 			return run{}
 		}
+		if size == 0 && len(value) > 0 && value[0] == 0 {
+			return run{} // Zeroed remains would pass for thousands of empty items, and a search would look for each.
+		}
 		r.items, value = append(r.items, value[:size:size]), value[size:]
 	}
 	r.first = last + 1 - uint64(len(r.items))
