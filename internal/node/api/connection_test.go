@@ -148,17 +148,27 @@ func TestAQuietConnectionTakesNoMoreThanItIsChargedFor(t *testing.T) {
 
 // gRPC refuses a call with a bad content type before any of our code sees it, and quotes the type in a refusal that it queues.
 func TestACallerWhoTakesNoAnswersIsNotReadFrom(t *testing.T) {
+	t.Run("a stranger", func(t *testing.T) {
+		sendBadContentTypes(t, func(caller net.Conn) *http2.Framer {
+			must(io.WriteString(caller, http2.ClientPreface))
+			framer := http2.NewFramer(caller, nil)
+			must(0, framer.WriteSettings())
+			return framer
+		})
+	})
+	t.Run("with a token", func(t *testing.T) { sendBadContentTypes(t, beginCommit) })
+}
+
+func sendBadContentTypes(t *testing.T, open func(net.Conn) *http2.Framer) {
 	s, _ := start(t, &script{})
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go s.ServeGRPCOn(listener)
 	caller := must(net.Dial("tcp", listener.Addr().String()))
 	defer caller.Close()
 	before, headers := liveBytes(), new(bytes.Buffer)
-	must(io.WriteString(caller, http2.ClientPreface))
-	framer, encoder := http2.NewFramer(caller, nil), hpack.NewEncoder(headers)
-	must(0, framer.WriteSettings())
+	framer, encoder := open(caller), hpack.NewEncoder(headers)
 	const calls, typeBytes = 10_000, 8 << 10
-	for id := uint32(1); id < 2*calls; id += 2 {
+	for id := uint32(3); id < 2*calls; id += 2 {
 		headers.Reset()
 		must(0, encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: strings.Repeat("\\", typeBytes)}))
 		must(0, caller.SetWriteDeadline(time.Now().Add(time.Second)))
@@ -167,7 +177,7 @@ func TestACallerWhoTakesNoAnswersIsNotReadFrom(t *testing.T) {
 		}
 	}
 	if took := liveBytes() - before; took > calls*typeBytes/10 {
-		t.Errorf("the node holds %d MiB for one stranger", took>>20)
+		t.Errorf("the node holds %d MiB for one caller", took>>20)
 	}
 }
 
