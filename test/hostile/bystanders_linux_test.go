@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,7 +67,21 @@ func startBystanders(t *testing.T, s setting) *bystandersProcess {
 	return &bystandersProcess{orders, json.NewDecoder(verdicts)}
 }
 
-// ask has the bystanders "prepare" or "watch", and fails the test if any of them was refused.
+// prepare returns once every bystander is served.
+func (p *bystandersProcess) prepare(t *testing.T) { p.ask(t, "prepare") }
+
+// watch has them make requests from before an attack is launched. They go on until it has been, and until this process has had
+// leastRounds too, so that attackers who are slow to get a thread are not missed.
+func (p *bystandersProcess) watch(t *testing.T, launch func()) verdict {
+	_, _ = fmt.Fprintln(p.orders, "watch") // If this fails, so does the next order.
+	var launching sync.WaitGroup
+	launching.Go(launch)
+	_, _ = repeat(func(int) error { return nil }, new(atomic.Bool))
+	launching.Wait()
+	return p.ask(t, "stop")
+}
+
+// ask fails the test if any bystander was refused.
 func (p *bystandersProcess) ask(t *testing.T, order string) (v verdict) {
 	_, err := fmt.Fprintln(p.orders, order)
 	if err = errors.Join(err, p.verdicts.Decode(&v)); err != nil {
@@ -99,7 +114,7 @@ func TestBystandersProcess(t *testing.T) {
 	for {
 		var order string
 		if _, err := fmt.Scanln(&order); err != nil {
-			return
+			os.Exit(0) // without a "PASS" in the other test's output
 		}
 		if order == "watch" {
 			must(0, verdicts.Encode(b.watch()))
@@ -120,13 +135,15 @@ func (b bystanders) requests() map[string]func(round int) error {
 	}
 }
 
-// watch repeats each request throughout an attack. It shows their latencies, and does not judge them.
+// watch repeats each request until the next order. It shows their latencies, and does not judge them.
 func (b bystanders) watch() (v verdict) {
 	var watching sync.WaitGroup
 	var mu sync.Mutex
+	var goOn atomic.Bool
+	goOn.Store(true)
 	for what, try := range b.requests() {
 		watching.Go(func() {
-			waits, err := repeat(try)
+			waits, err := repeat(try, &goOn)
 			mu.Lock()
 			defer mu.Unlock()
 			if what == "the neighbour's write" {
@@ -139,12 +156,14 @@ func (b bystanders) watch() (v verdict) {
 			}
 		})
 	}
+	_, _ = fmt.Scanln(new(string))
+	goOn.Store(false)
 	watching.Wait()
 	return v
 }
 
-func repeat(try func(round int) error) (waits []time.Duration, _ error) {
-	for end := time.Now().Add(leastTime); len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+func repeat(try func(round int) error, goOn *atomic.Bool) (waits []time.Duration, _ error) {
+	for end := time.Now().Add(leastTime); goOn.Load() || len(waits) < leastRounds || time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 		began := time.Now()
 		if err := try(len(waits)); err != nil {
 			return waits, err

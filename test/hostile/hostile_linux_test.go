@@ -255,6 +255,10 @@ func repeatedDeletes(a *assault) {
 		deletes = append(deletes, commit(hog, slices.Repeat([]*pb.Op{{Key: fmt.Sprint("large-", i)}}, largeRecords)...))
 	}
 	a.flood(1, a.tokens[hog], time.Minute, batch(1, deletes...))
+	a.attackers.Go(a.putLargeRecordsBack)
+}
+
+func (a *assault) putLargeRecordsBack() {
 	<-a.ctx.Done()
 	for i := range largeRecords {
 		for ctx := context.WithoutCancel(a.ctx); ; {

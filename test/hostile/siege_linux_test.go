@@ -128,14 +128,13 @@ type assault struct {
 
 // withstand runs an attack, and fails the test if a node passes its memory or a bystander is refused.
 func (s *siege) withstand(t *testing.T, attack func(*assault)) *assault {
-	s.bystanders.ask(t, "prepare")
+	s.bystanders.prepare(t)
 	ctx, stop := context.WithCancel(t.Context())
 	a := &assault{siege: s, ctx: ctx}
 	defer a.attackers.Wait()
 	defer stop()
 	s.peaks(t)
-	a.attackers.Go(func() { attack(a) })
-	a.writes = s.bystanders.ask(t, "watch").Writes
+	a.writes = s.bystanders.watch(t, func() { attack(a) }).Writes
 	peaks := s.peaks(t)
 	t.Logf("the attackers had %d answers; the nodes' peaks were %v MiB", a.answers.Load(), peaks)
 	if slices.Max(peaks) > mostMiB {
