@@ -28,7 +28,10 @@ its queue is full. Serving the newest first would let most honest callers skip a
 With the new rule, the same five attacks passed in two runs of two, but a bystander's request took up to 26 s. The bystanders were goroutines in the attackers' process, behind thousands of others. In one of the old failures a request on an open connection
 had timed out in that way, and no rule of the node's could mend that. They now have a process of their own, and make the same requests.
 
-The old node with the new test passed too, in the few runs that we made of it. So most of the stalls for which it closed honest connections may have been those of the test itself. `TestNoStrangerIsClosedForTimeThatTheNodeTook` shows the other kind, and does not depend on the speed of the machine.
+The old node then passed three of those attacks in two runs of two, and its gateway failed one run in three. So most of the stalls for which it closed honest connections may have been the test's own, as a slow client's would be.
+`TestNoStrangerIsClosedForTimeThatTheNodeTook` shows the other kind, whatever the speed of the machine.
+
+Our first version of that change was too lenient: the bystanders could finish before a starved attacker had started. They now watch until the whole attack has been launched.
 
 ## What else the busy machine showed
 
