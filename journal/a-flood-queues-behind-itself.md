@@ -26,7 +26,7 @@ every time, because some of the flood's writes were `unavailable` where they sho
 | Before, on two to four cores | 8 of 8 |
 | With the first two changes, on two or three | 1 of 13, for the third cause |
 | With all that this entry describes, on two or three | 0 of 16 |
-| The same, with all nine processes on one core, which others used too | 1 of 3: a shard had no leader for seconds, and passed writes came too late |
+| The same, with all nine processes on one core, which others used too | 1 of 3: writes that were passed to another node came too late, or found none that answered. We did not look further |
 
 The test itself did not change. To repeat this, run `GOMAXPROCS=32 taskset -c 0,1 go test -race -count 1 ./test/overload`. The flood in `test/hostile` of waits that are over at once had a like cause: an operator's
 order queued behind the flood on its way to the directory's leader, and was refused as late each time. That failed in both of two starved runs before, and in neither of two after.
