@@ -40,12 +40,14 @@ that the receiver refuses it and does not say that it is missing. That removed t
   segment of the Raft log, just below the log's base. The search now reads trimmed entries that are still on the disk, and that seed passes with the fault as it was.
   A sweep in which every run returns to old disks did then find the fault at fault, once in some 1,500 runs. The one disk that had a record had it damaged, and no file in either region had it whole from that moment on.
   The simulator now flips such a record's bits back, and no others.
+- A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
 ## What we saw
 
 Any change gives a seed another course, so we put each mend on the commit at which its seed failed. Seeds 1022006358, 1022007935, 1022009976 and 1021008016 then pass by a reassembly, and
 1021007609, 1022000826 and 1022005054 without one. `go test ./internal/core -run 'Ledger|Indexes|HandsOver|HandedOver|IsReseeded|FormsAfresh|HoldUp'` tells each kind of case as a story.
+400 fresh seeds with damaged disks passed shortly before the last of these mends (`make simulate FROM=1031000000 SEEDS=400`). That is too few to show a failure as rare as the seven were.
 
 ## What is left
 

@@ -85,7 +85,7 @@ func (s *stream) tend(standing lease.Standing) {
 		s.takeOver(standing, s.m.Random()|1)
 	case a.Writable() && a.Outbox.Doubts < standing.Doubts && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
-	case a.Readable() && s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2):
+	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
 	case a.Writable() && s.shard.State().MatchFrom != nil:
 		s.step(shard.MatchStep)
@@ -116,13 +116,18 @@ func (s *stream) step(command func(entries uint32) *shardpb.Command) {
 	})
 }
 
+// outboxLost reports whether the outbox is to be dropped. That cannot wait for the next tick, since a shard that sends
+// nothing soon changes its leader. It waits for the inbox, because the re-seed strands whatever the twin has yet to send.
+func (s *stream) outboxLost() bool {
+	return s.flowing() && s.missing() == 0 && s.shard.Account().Outbox.Trimmed <= s.delivered && s.shard.OutboxLost(s.delivered)
+}
+
 func (s *stream) tick(standing lease.Standing) {
 	now, a := s.m.Now(), s.shard.Account()
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
-		Delivered: s.delivered,
-		// The re-seed that follows strands whatever the twin has yet to send.
-		OutboxLost: s.flowing() && s.missing() == 0 && s.shard.OutboxLost(s.delivered),
+		Delivered:  s.delivered,
+		OutboxLost: s.outboxLost(),
 	}
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.

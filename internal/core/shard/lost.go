@@ -156,6 +156,9 @@ func (s *Shard) CannotSeed() bool {
 // OutboxLost reports whether an entry that the other region lacks has been written off. No later entry can cross the link
 // then, and the records can get there only in a snapshot. So this waits until nothing else would hold the snapshot up.
 func (s *Shard) OutboxLost(delivered uint64) (lost bool) {
+	if !s.group.HasLostValues() {
+		return false
+	}
 	writtenOff := s.WrittenOff()
 	for _, d := range s.group.LostValues() {
 		if !writtenOff.has(d) || !s.keys.dispensable(d.Key) {
