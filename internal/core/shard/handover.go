@@ -35,7 +35,7 @@ func (c *change) create(r *shardpb.Create) Result {
 			owner = c.here
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
-		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+2*uint64(len(c.state.Takeovers)), owner)
+		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+c.epochsOfTakeovers(), owner)
 		c.appendCreation(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
 	}
 	t := c.current(r.Tenant)

@@ -146,7 +146,23 @@ func (c *change) missedTerms(term ownership.Term) uint64 {
 	if n := len(c.state.Takeovers); n > 0 {
 		last = ownership.Term(c.state.Takeovers[n-1].Term)
 	}
-	return max(term.Number(), last.Number()+1) - last.Number() - 1
+	return termsBetween(last, term)
+}
+
+func termsBetween(last, next ownership.Term) uint64 {
+	return max(next.Number(), last.Number()+1) - last.Number() - 1
+}
+
+// epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
+// the terms that were left out too, since a rival may have created or raised that tenant in one of them.
+func (c *change) epochsOfTakeovers() uint64 {
+	var count uint64
+	last := ownership.FirstTerm
+	for _, t := range c.state.Takeovers {
+		count += 1 + termsBetween(last, ownership.Term(t.Term))
+		last = ownership.Term(t.Term)
+	}
+	return 2 * count
 }
 
 func (c *change) forgetTakeover(term uint64) {
