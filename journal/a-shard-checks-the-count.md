@@ -44,4 +44,18 @@ We had also believed that the shards' reports were needed for safety. The model 
 ## The price
 
 - When a shard refuses, the whole region writes nothing for another 5.25 s, and its epochs rise twice. Besides the run above, this happens if a shard rejoins under a live rival during the wait that follows a false word.
-- The model has one shard a region and no moves. By our arithmetic, the three terms that an absent region leaves out may not cover a rival whose shards took over twice and that also had a move in flight. We have not seen that run.
+- The model has one shard a region and no moves. The three terms that an absent region leaves out do not cover a rival whose shards took over twice and that also had a move in flight; see below.
+
+## What a review found
+
+Each of these is now a story in `internal/core/terms_test.go`.
+
+| The attack | What happened | What we did |
+|---|---|---|
+| Both rivals create a tenant of one name, or the winner replays the loser's creation | The earlier wrote under epoch 4 and the later under 3. A new tenant began above two epochs for each takeover, but nothing for the terms that were left out | Mended: those terms count too |
+| Both rivals had been down | An epoch fell from 6 to 5, or from 7 to 6, until they met. Every write of the loser reached the ledger. [No design avoids it](what-no-design-can-do.md#what-stands), but no alarm spoke of it | An alarm |
+| A shard takes over twice, with a move in flight | An epoch fell from 9 to 8 until they met. It takes a forgotten takeover that only some shards went through | The same alarm, and a known defect |
+| A ruler is taken over while it is down, and the other region then dies | A failover is answered `done` and changes nothing. A `vouch`, which is false, took an epoch from 6 to 1 | The alarm names the safe way out, and it is a known defect |
+
+By our arithmetic a fourth term would cover the third story, but not its kind. A shard's raise grows with the distance between its own term and the highest of any shard, and one rival may know of a higher one than the other does.
+So no fixed number is enough while shards can be left in different terms, and we did not add one.

@@ -1,12 +1,16 @@
 package core_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/lease"
 	"tidewell.dev/homeport/internal/core/lease/leasepb"
+	"tidewell.dev/homeport/internal/core/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -238,4 +242,204 @@ func (c *cluster) demandTakeoverDone(region pb.Region, tenants uint64) {
 	if !slices.ContainsFunc(operations, func(o *pb.Operation) bool { return o.Done == tenants }) {
 		c.Fatalf("no operation took %d tenants: %v", tenants, operations)
 	}
+}
+
+// createAndWrite creates a tenant in a region that cannot reach the other, and returns the epoch of its first write.
+func (c *cluster) createAndWrite(region pb.Region, tenant string) (epoch uint64) {
+	c.Helper()
+	c.must(region, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: tenant, Home: region}}})
+	return c.epochOfAWrite(region, tenant)
+}
+
+func TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.sever()
+	c.takeOverFromFrozen(west, nil)
+	earlier := c.createAndWrite(west, "cogs")
+	c.kill(west)
+	c.thaw(east)
+	c.takeOverAfterAStall(east)
+	equal(c, "that the epoch has risen", c.createAndWrite(east, "cogs") > earlier, true)
+}
+
+// West's tenant goes through a takeover that leaves out three terms, and is undone with it.
+func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.cut()
+	c.createAndWrite(west, "cogs")
+	c.freeze(east)
+	c.takeOverAfterAStall(west)
+	undone := c.epochOfAWrite(west, "cogs")
+	c.freeze(west)
+	c.thaw(east)
+	c.takeOverAfterAStall(east)
+	c.thaw(west)
+	c.reunite()
+	ledger := c.ledger(east)
+	creation := slices.IndexFunc(ledger, func(item *pb.StrandedWrite) bool { return item.Tenant == "cogs" })
+	c.must(east, resolve(ledger[creation].Id, false))
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "cogs") > undone, true)
+}
+
+// Neither can tell which took over first, so an epoch may fall until they meet. Each must say so, and no write may go missing.
+func TestRivalsThatHadBothBeenDownWarnOfLowerEpochsAndLoseNothing(t *testing.T) {
+	for _, first := range []pb.Region{east, west} {
+		t.Run(first.Name()+" first", func(t *testing.T) {
+			c := twoSitesWithATenantEach(t)
+			c.sever()
+			epochs := map[pb.Region]map[string]uint64{}
+			for _, region := range []pb.Region{first, first.Other()} {
+				c.freeze(region.Other())
+				epochs[region] = c.takeOverAfterAStall(region)
+				equal(c, "that "+region.Name()+" warns", c.hasAlarm(region, "lower epochs"), true)
+			}
+			c.thaw(first)
+			c.reunite()
+			c.demandHigherEpochs(east, epochs[west])
+			equal(c, "the loser's writes in the ledger", len(c.ledger(east)), 2)
+			equal(c, "that the winner still warns", c.hasAlarm(east, "lower epochs"), false)
+		})
+	}
+}
+
+// East rules already, so an order changes nothing, and a vouch would be false. The alarm must name the way out.
+func TestARulerThatWasTakenOverByALostRegionGoesOnOnceThatIsStartedEmpty(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.sever()
+	first := c.takeOverFromFrozen(east, nil)
+	c.freeze(east)
+	c.thaw(west)
+	c.takeOverAfterAStall(west)
+	second := c.demandHigherEpochs(west, first)
+	c.kill(west)
+	c.thaw(east)
+	c.Run(3 * time.Second)
+	equal(c, "that East names the way out", c.hasAlarm(east, "with empty disks"), true)
+	c.heal()
+	c.restartWith(west, nil)
+	c.demandHigherEpochs(east, second)
+	c.converge()
+}
+
+// withholdHellos keeps West's copy of one shard from hearing of a takeover by East, and its directory too.
+func (c *cluster) withholdHellos(shard uint32) {
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
+		e := grantEnvelope(topic, body)
+		return e.GetAsk() != nil || e.GetRegionAnswer() != nil || withoutTakeoverOf(shard, topic, body) != nil
+	})
+	drop := c.Sent
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if rest := withoutTakeoverOf(shard, topic, body); rest != nil {
+			c.sendFromEast(from, to, topic, codec.Encode(rest))
+		}
+		drop(from, to, topic, body)
+	}
+}
+
+// sendFromEast sends what is to get through of a message that will be dropped, if its sender is in East.
+func (c *cluster) sendFromEast(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+	if i := slices.IndexFunc(c.nodes[east], func(n *node) bool { return n.name == from.Name }); i >= 0 {
+		c.nodes[east][i].machine.Send(to, topic, body)
+	}
+}
+
+// withoutTakeoverOf returns the rest of a message that tells of that shard's takeover, and nil for any other.
+func withoutTakeoverOf(shard uint32, topic machine.Topic, body []byte) *mirrorpb.Envelope {
+	tells := func(h *mirrorpb.Hello) bool { return h.Shard == shard && ownership.Term(h.Account.Term).Number() > 1 }
+	e := new(mirrorpb.Envelope)
+	if !greeting(topic, body) || e.UnmarshalVT(body) != nil || !slices.ContainsFunc(e.Hellos, tells) {
+		return nil
+	}
+	e.Hellos = slices.DeleteFunc(e.Hellos, tells)
+	return e
+}
+
+// partOfGroup returns a batch of Raft messages, laid out as in replica/wire.go, without those of other groups.
+func partOfGroup(group uint32, batch []byte) []byte {
+	part, rest := slices.Clone(batch[:8]), batch[8:]
+	last := func(numbers int) (v uint64) {
+		for range numbers {
+			var n int
+			v, n = binary.Uvarint(rest)
+			rest = rest[n:]
+		}
+		return v
+	}
+	skipBytes := func(size uint64) { rest = rest[size:] }
+	for len(rest) > 0 {
+		message := rest
+		wanted := last(1) == uint64(group)
+		var entries uint64
+		if isReport := last(1)&1 != 0; !isReport {
+			entries = last(10)
+		}
+		skipBytes(last(1))
+		for range entries {
+			skipBytes(last(3))
+		}
+		if wanted {
+			part = append(part, message[:len(message)-len(rest)]...)
+		}
+	}
+	return part
+}
+
+// Only bolt's shard went through a takeover that East has forgotten. It refuses East's next one, so acme's shard takes over twice,
+// with a move in flight. West's epoch for acme is then below East's, which docs/promises.md lists as a known defect.
+func TestALaterRivalWarnsThatItMayNotHavePassedOneWhichTookOverTwice(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	c.create("bolt", west)
+	ofAcme := pb.ShardOf("acme", c.config.Shards)
+	c.withholdHellos(ofAcme)
+	c.must(east, confirmWitnessStoppedToo(west))
+	c.Run(9 * time.Second)
+	c.restartWith(east, nil)
+	c.eventually("East's shards are re-seeded", func() bool {
+		return !slices.ContainsFunc(c.status(west).Shards, func(s *pb.ShardStatus) bool { return s.TenantsOwned < s.Tenants || !s.Settled })
+	})
+	c.must(west, failback(east))
+	c.awaitOwner("acme", east)
+	c.Run(2 * time.Second)
+
+	c.silenceShards()
+	var otherShard, ask, cut bool
+	silent := true
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		mixed := silent && topic == machine.TopicRaft && len(partOfGroup(ofAcme, body)) < len(body)
+		if mixed {
+			c.sendFromEast(from, to, topic, partOfGroup(ofAcme, body))
+		}
+		otherShard, ask = mixed, grantEnvelope(topic, body).GetAsk() != nil
+	}
+	c.Blocked = func(from, to machine.Peer) bool {
+		fromEast, toEast := from.Site.Region() == east, to.Site.Region() == east
+		cut = cut || slices.ContainsFunc(c.nodes[east], (*node).hasMoved)
+		return cut && fromEast != toEast || toEast && (otherShard || ask)
+	}
+	c.eventually("East has a lease", func() bool { return c.nodes[east][0].core.Vitals().HoldsLease })
+	c.Run(2 * time.Second)
+	c.must(east, move(west, "acme"))
+	c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+
+	c.freeze(west)
+	c.witness.Kill()
+	c.Run(4 * time.Second)
+	c.must(east, confirmWitnessStoppedToo(west))
+	c.awaitOwner("acme", east)
+	silent = false
+	c.Run(20 * time.Second)
+	c.demandDecided(east, 5)
+	earlier := c.demandHigherEpochs(east, nil)
+	c.kill(east)
+	c.thaw(west)
+	c.Run(3 * time.Second)
+	c.must(west, confirmWitnessStoppedToo(east))
+	c.awaitOwner("acme", west)
+	equal(c, "that West warns", c.hasAlarm(west, "lower epochs"), true)
+	c.heal()
+	c.start(east)
+	c.converge()
+	c.demandHigherEpochs(west, earlier)
+	equal(c, "the loser's writes in the ledger", len(c.ledger(west)), 2)
 }

@@ -475,7 +475,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no more terms out for having been down",
-		[]edit{{"lease/amend.go", "missed = 3", "missed = 1"}},
+		[]edit{{"lease/amend.go", "missed = skippedIfAbsent", "missed = 1"}},
 		catcher{"internal/core/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{
@@ -497,6 +497,11 @@ var mutants = []mutant{
 		"carry out a takeover that was counted from too low a term",
 		[]edit{{"lease/skip.go", "From: r.GetTerm() - r.GetSkipped() - 1", "From: r.GetTerm()"}},
 		catcher{"internal/core", "TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm"},
+	},
+	{
+		"create a tenant as if no takeover had left out terms",
+		[]edit{{"shard/takeover.go", "count += 1 + termsBetween(last, ownership.Term(t.Term))", "count += 1 + termsBetween(last, last)"}},
+		catcher{"internal/core", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
 	},
 	{
 		"take over again without a lease",

@@ -185,7 +185,7 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
 	var missed uint64
 	switch {
 	case !k.share.present(now):
-		missed = 3
+		missed = skippedIfAbsent
 	case now >= k.share.expires:
 		missed = 1
 	}

@@ -20,13 +20,18 @@ type Skip struct {
 	ID uint64
 	// From is the term that the directory counted from.
 	From uint64
+	// WasAbsent says that the ruler had been down. So it may have an earlier rival, and cannot be sure of passing that one's epochs.
+	WasAbsent bool
 }
+
+// skippedIfAbsent is how many terms a region leaves out if it had been down. See supposeDeposed.
+const skippedIfAbsent = 3
 
 func skipOf(r *leasepb.Reign, region pb.Region) Skip {
 	if !r.Rules(region) || r.GetSkipped() == 0 {
 		return Skip{}
 	}
-	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1}
+	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1, WasAbsent: r.GetSkipped() == skippedIfAbsent}
 }
 
 // Miscounts reports whether a shard in that term must not carry out the takeover.

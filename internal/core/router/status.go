@@ -110,13 +110,16 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.unconfirmed(),
-		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`", here, other)
+		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+
+			"if it may have, start it again, with empty disks if its own are gone", here, other)
 	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
 		"%s was down for some seconds, and takes no writes until it learns from %s or the witness that it was not taken over; "+
 			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)
 	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet", here, other)
+	raise(standing.Skip.WasAbsent && !standing.LinkUp,
+		"%s had been down before it took over; if %s had taken over first, %[1]s may write under lower epochs than %[2]s did until they meet", here, other)
 	raise(standing.Vouched && !standing.FarDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
