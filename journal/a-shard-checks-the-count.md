@@ -48,7 +48,7 @@ We had also believed that the shards' reports were needed for safety. The model 
 
 ## What a review found
 
-Each of these is now a story in `internal/core/terms_test.go`.
+Each of these is now a story in `internal/core/terms_test.go`, but for the last, which is in `forgotten_test.go`.
 
 | The attack | What happened | What we did |
 |---|---|---|
@@ -56,6 +56,7 @@ Each of these is now a story in `internal/core/terms_test.go`.
 | Both rivals had been down | An epoch fell from 6 to 5, or from 7 to 6, until they met. Every write of the loser reached the ledger. [No design avoids it](what-no-design-can-do.md#what-stands), but no alarm spoke of it | An alarm |
 | A shard takes over twice, with a move in flight | An epoch fell from 9 to 8 until they met. It takes a forgotten takeover that only some shards went through | The same alarm, and a known defect |
 | A ruler is taken over while it is down, and the other region then dies | A failover is answered `done` and changes nothing. A `vouch`, which is false, took an epoch from 6 to 1 | The alarm names the safe way out, and it is a known defect |
+| A tenant is lost with its takeover and its region's disks, and is created again | Its epoch fell from 10 to 3, since only existing tenants were raised for a doubt | Mended: a new tenant begins above every doubt |
 
 By our arithmetic a fourth term would cover the third story, but not its kind. A shard's raise grows with the distance between its own term and the highest of any shard, and one rival may know of a higher one than the other does.
 So no fixed number is enough while shards can be left in different terms, and we did not add one.

@@ -289,3 +289,13 @@ func TestACreationThatIsRefusedInACutSaysWhatToDo(t *testing.T) {
 		equal(c, "that the other names a way out", strings.Contains(cmp.Or(inEast, inWest).Detail, "choose another name"), true)
 	}
 }
+
+func TestATenantIsCreatedAboveOneOfItsNameThatWasForgottenWithATakeover(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.takeOverUnseen()
+	forgotten := c.createAndWrite(west, "cogs")
+	c.restartWith(west, nil)
+	c.start(east)
+	c.converge()
+	equal(c, "that the epoch has risen", c.createAndWrite(east, "cogs") > forgotten, true)
+}

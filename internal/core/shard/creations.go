@@ -76,7 +76,7 @@ func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.
-	used := item.Write.Epoch + c.epochsOfTakeovers() + c.account.Outbox.Doubts*epochsPerDoubt
+	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
 	c.appendCreation(&shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
 }

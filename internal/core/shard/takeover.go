@@ -154,7 +154,8 @@ func termsBetween(last, next ownership.Term) uint64 {
 }
 
 // epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
-// the terms that were left out too, since a rival may have created or raised that tenant in one of them.
+// the terms that were left out too, since a rival may have created or raised that tenant in one of them, and the
+// doubts, which stand for takeovers that may have been forgotten.
 func (c *change) epochsOfTakeovers() uint64 {
 	var count uint64
 	last := ownership.FirstTerm
@@ -162,7 +163,7 @@ func (c *change) epochsOfTakeovers() uint64 {
 		count += 1 + termsBetween(last, ownership.Term(t.Term))
 		last = ownership.Term(t.Term)
 	}
-	return 2 * count
+	return 2*count + c.account.Outbox.Doubts*epochsPerDoubt
 }
 
 func (c *change) forgetTakeover(term uint64) {
