@@ -62,3 +62,5 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
+- A simulated run can still end with a lost record, if a region returns to old disks of which the newest has a ruined store. That happened once in 1,200 runs that were all made to return to old disks.
+  The record is refused, with an alarm. We suppose that it was intact nowhere, and have not traced it.
