@@ -33,7 +33,9 @@ that the receiver refuses it and does not say that it is missing. That removed t
   after which the replay refuses writes that were acknowledged. It now stops at the first doubt, and the remaining commands are [filed as requests](entries-that-leave-a-log.md).
 - **The marker cannot be committed first.** Followers that need a snapshot take no entries, so the leader must have a state to send before the group can agree to use it.
 - **The first version could stop both regions.** With bad index pages on all six replicas, each region could give way to one that could not send a snapshot. A shard now says so when it greets.
-- **A shard that could not read its state gave way to a peer that lacked entries which it had trimmed,** and the re-seed destroyed their records. The salvage now hands those records over.
+- **A shard that could not read its state gave way to a peer that lacked entries which it had trimmed,** and the re-seed destroyed their records. Our first mend handed those records over as puts,
+  which still lost the deletes and the creations of tenants. We then thought of guessing from the offsets that the records name, but a delete leaves no record. Now each checkpoint also writes the last
+  trimmed entry of both logs to the Raft log's head, about 40 bytes, and a shard gives way only to a peer that has those entries of all three replicas. The replay trims nothing more.
 - **Filling a hole takes one key beyond it,** because replicas cut a log into different runs. At first that key hid all of the first replica's keys before it, which could be a whole outbox.
 - **The entry that stood for a lost one counted as stranded,** so its token pointed to a ledger that did not have it. The simulator's checker found that. The token now says `lost`.
 - **We blamed the simulator for seed 1022005054,** since at the end no disk had the record intact, and we began to soften its fault. But at the start of the last process the record had been in a
@@ -54,7 +56,6 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - **A shard still stops, and keeps all that it has, if the other region cannot re-seed it:** that region is empty or damaged likewise, or is known to lack entries which this one has trimmed.
   That holds even if each page of the index is sound on two replicas. Stamping each page with the index at which it last changed would allow an exact merge in most such cases.
 - If the other region loses its disks between the surrender and the snapshot, each shard waits for the other.
-- A shard that cannot read its state gives way even to a peer that has long been away. The records written since go to the ledger, as puts. The deletes and the creations of tenants are lost.
 - An unsent write is lost if the part of the index that locates it is lost on all three replicas, and the Raft log has dropped it. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
   The same holds for the documents that were packed with a dictionary which is lost in that way.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Only the listed loss says that it may be incomplete.

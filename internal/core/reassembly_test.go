@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -272,17 +273,90 @@ func TestTheNewestKeysAreHandedOverEvenIfTheirCheckpointCannotBeTold(t *testing.
 	}
 }
 
-// No replica in East can load the shard, so none can tell beforehand that West lacks a write whose entry East has trimmed.
+// unloadable has ways to kill East's nodes and keep all of them from loading shard 0.
+var unloadable = map[string]func(*cluster){
+	"without its state": func(c *cluster) { c.spoilState(c.nodes[east]) },
+	"without its tenants": func(c *cluster) {
+		for _, n := range c.nodes[east] {
+			n.kill()
+			c.spoilText(n, "tacme")
+		}
+	},
+}
+
+// keepsAll demands that East's shard 0 stays stopped with an alarm, and that the regions lose nothing once its disks are sound again.
+func (c *cluster) keepsAll(sound []*memfs.FS) {
+	c.Helper()
+	c.checkpoint()
+	if !c.hasAlarm(east, "keeps its replica of shard 0 from applying writes") {
+		c.Fatal("the shard has given way")
+	}
+	c.restartWith(east, sound)
+	c.converge()
+}
+
+// West is away for longer than the log's budget, so only East's records tell of a delete and of a new tenant.
+func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionThatWasLongAway(t *testing.T) {
+	for name, spoil := range unloadable {
+		t.Run(name, func(t *testing.T) {
+			c := survivorOfALongAbsence(t)
+			sound := c.disks(east)
+			spoil(c)
+			c.start(east)
+			c.start(west)
+			c.keepsAll(sound)
+			c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "gone", ""))
+			c.readsEverywhere(west, "k150", `"small 150."`)
+			c.must(west, get("newco", "k", ""))
+		})
+	}
+}
+
+func survivorOfALongAbsence(t *testing.T) *cluster {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes, c.LogRetention = 1, 64<<20, time.Second }, tinyBudget)
+	c.create("acme", east)
+	c.create("zeta", west)
+	c.must(east, put("acme", "gone", "1", ""))
+	c.converge()
+	c.kill(west)
+	c.awaitOwner("zeta", east)
+	c.must(east, put("acme", "gone", "", ""))
+	c.must(east, creation("newco", east))
+	c.must(east, put("newco", "k", "1", ""))
+	for i := range 1500 {
+		c.must(east, put("acme", fmt.Sprint("k", i), fmt.Sprintf(`"small %d."`, i), ""))
+	}
+	for i := range 200 {
+		c.must(east, put("acme", fmt.Sprint("c", i), noise(i, 1000), ""))
+		c.Run(20 * time.Millisecond)
+	}
+	c.checkpoint()
+	c.checkpoint()
+	return c
+}
+
+// West has forgotten a delete that it had confirmed, and whose entry East has trimmed. No record names that entry.
+func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionOnOldDisks(t *testing.T) {
+	for name, spoil := range unloadable {
+		t.Run(name, func(t *testing.T) {
+			c := stockedWithBadIndexes(t)
+			old := c.disks(west)
+			c.must(east, put("acme", "a", "", ""))
+			c.checkpoint()
+			c.checkpoint()
+			sound := c.disks(east)
+			spoil(c)
+			c.restartWith(west, old)
+			c.start(east)
+			c.keepsAll(sound)
+			c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "a", ""))
+		})
+	}
+}
+
+// West forgets a write whose entry East has trimmed, just after it has told East that it has that.
 func TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten(t *testing.T) {
-	for name, spoil := range map[string]func(*cluster){
-		"without its state": func(c *cluster) { c.spoilState(c.nodes[east]) },
-		"without its tenants": func(c *cluster) {
-			for _, n := range c.nodes[east] {
-				n.kill()
-				c.spoilText(n, "tacme")
-			}
-		},
-	} {
+	for name, spoil := range unloadable {
 		t.Run(name, func(t *testing.T) {
 			c := stockedWithBadIndexes(t)
 			old := c.disks(west)
@@ -290,11 +364,26 @@ func TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten(t *testi
 			c.checkpoint()
 			c.checkpoint()
 			spoil(c)
-			c.restartWith(west, old)
 			c.start(east)
+			c.awaitSurrender()
+			c.restartWith(west, old)
 			c.healsItself()
 			equal(c, "the number of stranded writes", len(c.filed()), 1)
 		})
+	}
+}
+
+// awaitSurrender returns as soon as a replica of East has applied the marker of a reassembly.
+func (c *cluster) awaitSurrender() {
+	c.Helper()
+	gaveWay := func(n *node) bool {
+		for s := range n.core.Copies {
+			return s.Account().Damaged
+		}
+		return false
+	}
+	if !c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[east], gaveWay) }) {
+		c.Fatal("the shard does not give way")
 	}
 }
 

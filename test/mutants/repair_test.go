@@ -88,6 +88,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAStoppedShardDoesNotGiveWayToOneThatHasNothing"},
 	},
 	{
+		"repair: keep what a shard has trimmed only in its store",
+		[]edit{{"replica/checkpoint.go", "g.logSummary()", ""}},
+		catcher{"internal/core", "TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionThatWasLongAway"},
+	},
+	{
 		"repair: reassemble a shard while its disks only refuse reads",
 		[]edit{{"engine/damage.go", "return !refused(d.Cause)", "return true"}},
 		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsForThem"},
@@ -114,7 +119,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: give way to a region that cannot send a snapshot",
-		[]edit{{"mirror/peer.go", "!h.CannotSeed && ", ""}},
+		[]edit{{"mirror/peer.go", " && !h.CannotSeed", ""}},
 		catcher{"internal/core", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},
 	},
 	{

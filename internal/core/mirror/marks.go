@@ -30,7 +30,8 @@ type marks struct {
 	returning bool
 	// drainBegan is since when lag has been long though the other region answers, or zero.
 	drainBegan machine.Instant
-	// seederHeard is when a twin that could re-seed the shard last greeted this node.
+	// seeder is the account of the last twin that greeted this node and could send a snapshot, and seederHeard is when.
+	seeder      *ownership.Account
 	seederHeard machine.Instant
 }
 

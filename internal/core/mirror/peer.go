@@ -170,8 +170,8 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 		if h.Account.GetRegion() != mr.region.Other() || h.Account.Outbox == nil || h.Account.Inbox == nil {
 			continue
 		}
-		if k := mr.copies[h.Shard]; k != nil && !h.CannotSeed && h.Account.CanReseed(k.shard.Account()) {
-			k.seederHeard = mr.m.Now()
+		if k := mr.copies[h.Shard]; k != nil && !h.CannotSeed {
+			k.seeder, k.seederHeard = h.Account, mr.m.Now()
 		}
 		if r := mr.refer(h.Shard); r != nil {
 			referrals = append(referrals, r)

@@ -38,9 +38,9 @@ type seeding struct {
 
 // CanReseed implements replica.Config.CanReseed. A twin greets every replica while the shard has no leader, and answers the
 // greetings of a leader that is damaged.
-func (mr *Mirror) CanReseed(id replica.GroupID) bool {
-	k := mr.copies[uint32(id)]
-	return k != nil && k.seederHeard != 0 && mr.m.Now().Sub(k.seederHeard) < lostAfter
+func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
+	k, own := mr.copies[uint32(id)], ownership.NewAccount(mr.region)
+	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own.UnmarshalVT(summary) == nil && k.seeder.CanReseed(own)
 }
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.

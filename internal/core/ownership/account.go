@@ -59,6 +59,14 @@ func (a *Account) unfit() bool { return a.Hollow || a.Damaged || a.halfUndone() 
 // CanReseed reports whether the shard could replace its twin, and lose nothing that the twin's logs cannot hand over.
 func (a *Account) CanReseed(twin *Account) bool { return !a.unfit() && !twin.trimmedPast(a) }
 
+// Summary returns as little of the account as CanReseed needs of a twin's: the last entry that each log has trimmed.
+func (a *Account) Summary() *Account {
+	trimmed := func(l *Log) *Log {
+		return &Log{Trimmed: l.Trimmed, End: l.Trimmed, Spans: []*Span{{First: l.Trimmed, Incarnation: l.SpanAt(l.Trimmed).Incarnation}}}
+	}
+	return &Account{Outbox: trimmed(a.Outbox), Inbox: trimmed(a.Inbox)}
+}
+
 // SalvagedBy reports whether the ruler has every entry that this shard still holds, in a log or filed
 // as stranded. Only then may the ruler's snapshot replace the shard.
 func (a *Account) SalvagedBy(ruler *Account) bool {

@@ -74,6 +74,7 @@ func (g *Group) seal() {
 		if g.applied.Index == g.sealed.applied.Index {
 			return // another was queued before this one
 		}
+		g.logSummary()
 		b := g.keys.Batch()
 		b.Set(g.id.appliedKey(), codec.Encode(g.applied))
 		b.Commit()

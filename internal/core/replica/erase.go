@@ -50,7 +50,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	g.log.erase(keepHead)
 	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {
-		next.log.head.Abandoned, finish = true, g.keys.Save
+		next.log.head.Abandoned, next.applied.Summary, finish = true, g.applied.Summary, g.keys.Save
 	}
 	if next.log.head.CaughtUp = caughtUp; caughtUp {
 		next.log.adoptTerm(g.term())

@@ -36,8 +36,8 @@ type Config struct {
 	Handicap func(GroupID) uint32
 	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
 	RemoteReplicas func(shard uint32) []machine.Peer
-	// CanReseed, if set, reports whether the other region is within reach, and has all that a group can no longer hand over. See reassemble.go.
-	CanReseed func(GroupID) bool
+	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.
+	CanReseed func(_ GroupID, summary []byte) bool
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.

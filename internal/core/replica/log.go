@@ -29,7 +29,7 @@ type raftLog struct {
 	rosters  []*replicapb.Roster // in entries that are not applied
 	restarts []restartMark       // likewise
 	voids    []void              // likewise
-	// state has the roster and the lineage that were last saved. See saveHeadWith.
+	// state has the roster, the lineage and the summary that were last saved. See saveHeadWith.
 	state *replicapb.Applied
 	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See scraps.go.
 	scraps []scrap
@@ -201,7 +201,11 @@ func (l *raftLog) saveHead() { l.store.writeHead(l) }
 // that could not read it there would be taken for a stranger, and its log erased. Few heads have it,
 // so it is written twice, a sector apart.
 func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
-	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage}
+	summary := applied.Summary
+	if len(summary) == 0 { // The keys cannot be read or are abandoned, and are still there.
+		summary = l.state.GetSummary()
+	}
+	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage, Summary: summary}
 	l.head.State = l.state
 	l.saveHead()
 	l.store.writePadding()

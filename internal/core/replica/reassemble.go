@@ -91,6 +91,18 @@ func (h *Holes) encode() []byte {
 	return b
 }
 
+// SetSummary is for StateMachine.Applied. It takes a few bytes by which Config.CanReseed judges what the keys hold that is nowhere else.
+// Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
+func (g *Group) SetSummary(summary []byte) { g.applied.Summary = summary }
+
+func (g *Group) logSummary() {
+	if !bytes.Equal(g.applied.Summary, g.log.state.GetSummary()) {
+		g.log.saveHeadWith(g.applied)
+		g.host.syncer.request()
+		g.host.turnSoon()
+	}
+}
+
 // noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
 func (g *Group) noteTrouble() {
 	if g.status.Ready && !g.repair.indexDamaged || g.applied.Marker != nil && g.held == nil {
@@ -129,6 +141,13 @@ type donor struct {
 	*replicapb.RepairReply
 }
 
+func (d donor) summary() []byte {
+	if d.Saved != nil {
+		return d.Saved.Summary
+	}
+	return d.Summary
+}
+
 // stretch is a range of keys that is to come from one donor.
 type stretch struct {
 	engine.Range
@@ -144,8 +163,9 @@ func (round *repairRound) allStuck() bool {
 		r := round.replies[node]
 		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
+	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
 	return g.reassembly == nil && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
-		!slices.ContainsFunc(g.fellows(), mayGoOn) && h.config.CanReseed != nil && h.config.CanReseed(g.id)
+		!slices.ContainsFunc(g.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
 }
 
 func (round *repairRound) reassemble(left []*engine.Damage) {
@@ -166,7 +186,9 @@ func (round *repairRound) reassemble(left []*engine.Damage) {
 
 func (round *repairRound) donors() []donor {
 	g := round.group
-	donors := []donor{{g.host.name, &replicapb.RepairReply{Saved: round.saved, IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned()}}}
+	donors := []donor{{g.host.name, &replicapb.RepairReply{
+		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned(),
+	}}}
 	for _, node := range g.fellows() {
 		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
@@ -192,6 +214,7 @@ func (g *Group) reassembleFrom(donors []donor) {
 	if followed(base) {
 		r.applied = base.Saved.CloneVT()
 	}
+	r.applied.Summary = base.summary()
 	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
 	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
 	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}

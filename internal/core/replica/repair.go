@@ -416,6 +416,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 	}
 	reply := &replicapb.RepairReply{
 		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless, Held: g.held != nil, Stuck: g.stuck(), Abandoned: g.abandoned(),
+		Summary: g.log.state.GetSummary(),
 	}
 	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
 		g.promise(position{request.VoidTerm, request.VoidIndex})

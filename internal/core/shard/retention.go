@@ -55,8 +55,9 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 }
 
+// trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
 func (c *change) trim(origin pb.Region, through uint64) {
-	if log := c.account.Log(origin); through > log.Trimmed {
+	if log := c.account.Log(origin); through > log.Trimmed && c.holes == nil {
 		c.drop(c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}

@@ -210,7 +210,9 @@ type Applied struct {
 	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
 	Marker *Position `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The last entries of the latest terms before this one, oldest first. See rescue.go.
-	TermEnds      []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	TermEnds []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	// What the state machine must be able to tell even if its keys cannot be read. See Group.SetSummary.
+	Summary       []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Applied) GetTermEnds() []*Position {
 	return nil
 }
 
+func (x *Applied) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // Position names an entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +373,7 @@ type Head struct {
 	BaseIndex uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	BaseTerm  uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
 	Era       *Era   `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
-	// The roster and the lineage that were applied, for a start that cannot read the store. Few heads have it.
+	// The roster, the lineage and the summary that were applied, for a start that cannot read the store. Few heads have it.
 	State *Applied `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
 	// The store's keys are from a history that the group has left behind. See erase.go.
 	Abandoned bool `protobuf:"varint,41,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
@@ -1901,9 +1910,11 @@ type RepairReply struct {
 	// The sender expects no repair. See reassemble.go.
 	Stuck bool `protobuf:"varint,9,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Its last checkpoint, if it is stuck or was asked for a piece, and can read which that is.
-	Saved         *Applied `protobuf:"bytes,10,opt,name=saved,proto3" json:"saved,omitempty"`
-	Abandoned     bool     `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	Piece         *Piece   `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
+	Saved     *Applied `protobuf:"bytes,10,opt,name=saved,proto3" json:"saved,omitempty"`
+	Abandoned bool     `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Piece     *Piece   `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The summary of its last checkpoint or of a later state, as its log has it.
+	Summary       []byte `protobuf:"bytes,13,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2029,13 @@ func (x *RepairReply) GetAbandoned() bool {
 func (x *RepairReply) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
+	}
+	return nil
+}
+
+func (x *RepairReply) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -2295,7 +2313,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xa7\x02\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xc1\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
@@ -2305,7 +2323,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06heeded\x18\n" +
 	" \x03(\x04R\x06heeded\x122\n" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x127\n" +
-	"\tterm_ends\x18\v \x03(\v2\x1a.homeport.replica.PositionR\btermEnds\"4\n" +
+	"\tterm_ends\x18\v \x03(\v2\x1a.homeport.replica.PositionR\btermEnds\x12\x18\n" +
+	"\asummary\x18= \x01(\fR\asummary\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdb\x02\n" +
@@ -2447,7 +2466,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x03 \x01(\aR\x03crc\x12\x18\n" +
-	"\aremains\x18\x04 \x01(\fR\aremains\"\x95\x03\n" +
+	"\aremains\x18\x04 \x01(\fR\aremains\"\xaf\x03\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +
@@ -2461,7 +2480,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05saved\x18\n" +
 	" \x01(\v2\x19.homeport.replica.AppliedR\x05saved\x12\x1c\n" +
 	"\tabandoned\x18\v \x01(\bR\tabandoned\x12-\n" +
-	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\"\xac\x02\n" +
+	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\x12\x18\n" +
+	"\asummary\x18\r \x01(\fR\asummary\"\xac\x02\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
