@@ -45,10 +45,28 @@ Each replica sends the leader the writes that it gave up, and keeps their segmen
 - **Both regions may each have lost an entry.** Our first version skipped the other region's batches, since that region sends them again. But a write in West's lost entry may be intact only in a batch beyond East's gap.
   Such writes are now filed too, once it is plain that they will not come again.
 
-A second review found that one bit still cost every write of its entry, which under load is hundreds. Each proposal now has four bytes of checksum, and the intact ones of a damaged entry are filed too.
-We follow only the chain of lengths, and do not search the bytes for proposals, since a tenant could put forged ones in a document.
-
 An item cannot have the token that its client was given, since the offset in that depended on the lost entry. The token is answered `lost`, and the item is found by its tenant and its key.
+
+## The other writes of a damaged entry
+
+A second review found that one bit still cost every write of its entry, which under load is hundreds. Our first mend gave each proposal a checksum, and followed the chain of lengths through the damaged record.
+We thought that searching the bytes was unsafe, since a tenant could put forged proposals in a document. That mend left four losses: damage to the entry's index, term or a length; an entry with none after it;
+more damaged records than a start holds in memory; and damage found by a running node. `salvage_test.go` has a story for each, and all four failed.
+
+One rule replaced it: **a stretch of the log that cannot be read is kept, and the rescue searches its bytes for proposals.** On the disk each proposal has a label with its group, term, index, place and length, so the search needs nothing around it.
+What remained was to make a label that cannot be forged. We weighed three ways, and built only the last.
+
+| Way | Why not, or why |
+|---|---|
+| A second record that lists the entry's proposals | It lies beside the entry, so one bad sector can take the list and with it every write |
+| The leader seals each proposal with a key of its term | The key must survive the same damage, and proposals from a recycled file's earlier use would still pass |
+| **Each node seals the label as it writes it, with the segment's salt** | The salt already protects records from both forgery and stale bytes. The checksum leaves the messages between nodes |
+
+A label takes about 15 bytes of the disk where the checksum took four, and an entry is copied once more as it is written. We have not timed that.
+The three copies of a record now differ in their seals, so those are blanked before damaged copies are put together, and made again to judge the result.
+
+A torn write cannot be told from damage to the last entry, so it is searched too. Its intact proposals are filed only if the group has since listed a possible loss and lacks their entry.
+A crash of one node therefore files nothing. A power loss of a whole region files at most the writes that were on their way to a disk, whose clients were told no outcome.
 
 ## Smaller mends
 
@@ -76,10 +94,8 @@ and the checker did not yet know such items. A seed takes another course wheneve
 
 - A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
-- The other writes of its entry are lost with it if, on all three disks, the damage is to the entry's index or term or to a length before them. So they are if no entry follows, if a start did not keep the damaged record
-  (the same bounds apply), or if the nodes found the damage while they were running. The loss window covers them.
 - Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.
 - A write may be filed although it is in force: if the outbox has been trimmed past it and the last write that survived is not among the same run of entries, or if an operator vouched for the region while the other had the write.
-- A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, the entry is lost, and the loss is listed as possible.
+- A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, its intact writes are in the ledger and not in force, and the loss is listed as possible.
 - What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
 - A replica that was away while an operator vouched for the others is erased when it returns. Its log is searched for damaged values until it has caught up, but its writes are not filed.

@@ -174,8 +174,23 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: rescue a write that is itself damaged",
-		[]edit{{"replica/scraps.go", "bytes.Equal(framed, appendProposal(nil, len(proposal), proposal))", "!d.bad && !bytes.Equal(proposal, nil)"}},
+		[]edit{{"replica/salvage.go", "binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt)", "true"}},
 		catcher{"internal/core", "TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger"},
+	},
+	{
+		"repair: take the end of the log for torn, and search it for no writes",
+		[]edit{{"replica/replay.go", "r.noteUnreadable(seg, all[seg.size:])", ""}},
+		catcher{"internal/core/replica", "TestWritesOutliveDamageToTheLastEntry"},
+	},
+	{
+		"repair: drop an entry that a running node cannot read",
+		[]edit{{"replica/gap.go", "l.keepUnreadable(append([]*fragment{unapplied}, l.fragments...)...)", ""}},
+		catcher{"internal/core/replica", "TestWritesOutliveDamageThatIsFoundWhileRunning"},
+	},
+	{
+		"repair: seal a write with nothing that a tenant lacks",
+		[]edit{{"replica/salvage.go", "nil, uint32(salt))", "nil, 0x5ea15ea1)"}, {"replica/salvage.go", "p.record[sealBytes:], salt)", "p.record[sealBytes:], 0)"}},
+		catcher{"internal/core/replica", "TestADocumentCannotPassForWrites"},
 	},
 	{
 		"repair: rescue writes that the group has applied",

@@ -151,9 +151,9 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		return yield(Entry{Branch: nonce})
 	} else if v := voidIn(e); v != nil {
 		return j.pass(v)
-	} else if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
+	} else if data := e.GetData(); holdsProposals(data) {
 		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
-			if proposal := d.proposal(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
 				j.failedOn = p
 				return false
 			}

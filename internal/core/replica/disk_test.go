@@ -31,8 +31,8 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	refused("a", machine.West, "test", owner)
 	refused("a", machine.East, "other", owner)
 	text := a.file(t, "/data/IDENTITY")
-	copy(text[bytes.IndexByte(text, ':')+1:], "1")
-	refused("a", machine.East, "test", "has format 1")
+	copy(text[bytes.IndexByte(text, ':')+1:], "99")
+	refused("a", machine.East, "test", "has format 99")
 }
 
 // file returns a file's bytes, to be changed in place.

@@ -16,7 +16,7 @@
 // checkpoints have passed them (retire.go) and followers no longer need them (retain.go).
 // Snapshots are streamed into tables that replace a copy in one step, if there is room (snapshot_room.go).
 // A damaged copy is kept and mended (repair.go, hold.go, gap.go), and entries that leave
-// a log stay on the disk until it is sound (kept.go, rescue.go). A write that fails ends the
+// a log stay on the disk until it is sound (kept.go, rescue.go, salvage.go). A write that fails ends the
 // process; some room is held back, so that it can start again on a full disk (reserve.go).
 //
 // # Time

@@ -44,7 +44,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	if keepKeys {
 		g.log.keep(replaced, &fragment{slots: g.log.slots})
 	} else { // the next snapshot may need their room
-		g.log.head.Kept = keptFor(g.log.head.Kept, beyondGap, givenUp, overtaken)
+		g.log.head.Kept = keptFor(g.log.head.Kept, beyondGap, givenUp, overtaken, unreadable)
 	}
 	keepHead := forked || len(g.log.head.Kept) > 0 && !g.unplaced()
 	g.log.erase(keepHead)

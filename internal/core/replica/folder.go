@@ -14,7 +14,7 @@ import (
 )
 
 // diskFormat is the version of everything in the data folder.
-const diskFormat = 9
+const diskFormat = 10
 
 // What the data folder holds.
 const (

@@ -111,6 +111,7 @@ func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool)
 	if pieces := before.readable(); len(pieces) > 0 && pieces[len(pieces)-1].last().index == applied.Index {
 		l.recent = slices.Clone(pieces[len(pieces)-1].entries)
 	}
+	l.keepUnreadable(append([]*fragment{unapplied}, l.fragments...)...)
 	pieces, kept := unapplied.readable(), 0
 	if len(pieces) > 0 && pieces[0].first == unapplied.first {
 		l.remember(pieces[0].entries)
@@ -213,7 +214,6 @@ func (g *Group) fillGap() {
 func (g *Group) dropFragment(f *fragment) {
 	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
 	g.gapSearch = gapSearch{turn: g.gapSearch.turn}
-	g.log.keepIntactProposals(f)
 	g.log.giveUp(f)
 }
 

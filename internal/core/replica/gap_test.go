@@ -208,7 +208,7 @@ func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
 	}
 }
 
-// TestRandomLostEntries damages the same entries in every log, amid other faults. Only the values in those entries may be gone.
+// TestRandomLostEntries damages the same entries in every log, amid other faults. Only the values that were hit may be gone.
 func TestRandomLostEntries(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -239,7 +239,7 @@ func TestRandomLostEntries(t *testing.T) {
 	}
 }
 
-// loseEntry flips the same bit in every copy of one of a node's last entries, and notes its values.
+// loseEntry flips the same bit in every copy of one of a node's last entries, and notes the value that it hit.
 func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 	l := n.lists[GroupID(s.Rand.IntN(len(s.placements)))]
 	if l == nil || len(l.group.log.slots) == 0 {
@@ -250,9 +250,11 @@ func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 	if len(e) == 0 || len(e[0].GetData()) < 100 {
 		return
 	}
-	yieldProposals(e[0], func(value []byte) bool { damaged[string(value)] = true; return true })
+	var last []byte
+	yieldProposals(e[0], func(value []byte) bool { last = value; return true })
+	damaged[string(last)] = true
 	for _, n := range s.nodes {
-		n.spoil(logFolder, string(e[0].GetData()))
+		n.spoil(logFolder, string(appendBytesField(nil, last)))
 	}
 	if s.Rand.IntN(2) == 0 {
 		s.crashAll(n)

@@ -30,9 +30,14 @@ const (
 	beyondGap = replicapb.Kept_BEYOND_GAP
 	// givenUp entries may be acknowledged writes that the group has gone on without.
 	givenUp = replicapb.Kept_GIVEN_UP
-	// overtaken entries are given up too, and fill no gap. They are not whole, or the log has gone on since, perhaps in the same terms.
+	// overtaken entries are given up too, and fill no gap. The log has gone on since, perhaps in the same terms.
 	overtaken = replicapb.Kept_OVERTAKEN
+	// unreadable entries are damaged, and fill no gap either. Some of their proposals may be intact (salvage.go).
+	unreadable = replicapb.Kept_UNREADABLE
 )
+
+// needRescue are the kept entries whose writes the group may lack.
+var needRescue = []replicapb.Kept_Reason{givenUp, overtaken, unreadable}
 
 // fillGaps are the kept entries that other replicas may be sent. The fragments are in memory.
 var fillGaps = []replicapb.Kept_Reason{replaced, givenUp}
@@ -50,7 +55,7 @@ func (l *raftLog) keep(why replicapb.Kept_Reason, fragments ...*fragment) {
 
 // keepFragments must follow every change to the log's fragments.
 func (l *raftLog) keepFragments() {
-	if others := keptFor(l.head.Kept, replaced, givenUp, overtaken); l.hasGap() || len(others) < len(l.head.Kept) {
+	if others := keptFor(l.head.Kept, replaced, givenUp, overtaken, unreadable); l.hasGap() || len(others) < len(l.head.Kept) {
 		l.setKept(append(others, l.stretchesOf(beyondGap, l.fragments)...))
 	}
 }
@@ -100,9 +105,13 @@ func keptFor(kept []*replicapb.Kept, reasons ...replicapb.Kept_Reason) []*replic
 // recoverFragments gives a log that was just opened the fragments that it had when its node stopped. It blocks.
 // Their segments may have been retired since, and a replay leaves those out.
 func (l *raftLog) recoverFragments() {
-	for _, found := range l.keptEntries(beyondGap) {
+	for k, found := range l.keptEntries(beyondGap) {
+		if damaged, _ := l.store.salvage(l.id, k, found); len(damaged) > 0 {
+			l.setKept(append(l.head.Kept, &replicapb.Kept{Reason: unreadable, From: k.From, To: k.To, Lineage: k.Lineage}))
+		}
 		// Joining takes fragments that are all read, or none.
 		l.store.reader().fill(l.fragments...)
+		l.keepUnreadable(l.fragments...)
 		l.fragments = readable(l.fragments)
 		for _, f := range found {
 			covers := func(known *fragment) bool {
@@ -127,27 +136,40 @@ func (s *logStore) keeps(segment uint32) bool {
 	return false
 }
 
-// readKept returns a group's entries in a stretch, and whether the disk returned all of its bytes. It blocks.
-func (s *logStore) readKept(id GroupID, k *replicapb.Kept) (found []*fragment, whole bool) {
+// readStretch gives use each segment of a stretch up to the stretch's end, and the place in it where the stretch begins.
+// It reports whether the disk returned all their bytes. It blocks.
+func (s *logStore) readStretch(k *replicapb.Kept, use func(data []byte, from location, salt uint64)) (whole bool) {
 	whole = true
 	for number := locationAt(k.From).segment; number <= locationAt(k.To).segment; number++ {
 		data, salt, read := s.readFile(number)
 		start := location{segment: number}.position()
 		from, to := max(k.From, start)-start, min(k.To-start, uint64(len(data)))
 		whole = whole && read
-		for at, body := range intactRecords(data[:to], location{segment: number, offset: uint32(min(from, to))}, salt) {
+		use(data[:to], location{segment: number, offset: uint32(min(from, to))}, salt)
+	}
+	return whole
+}
+
+// readKept returns a group's intact entries in a stretch, and whether the disk returned all of its bytes. It blocks.
+func (s *logStore) readKept(id GroupID, k *replicapb.Kept) (found []*fragment, whole bool) {
+	whole = s.readStretch(k, func(data []byte, from location, salt uint64) {
+		for at, body := range intactRecords(data, from, salt) {
 			d := decoder{rest: body}
-			if kind, group := d.number(), GroupID(d.number()); group == id && (kind == recordEntry || kind == recordKept || kind == recordPartial && k.Reason == overtaken) {
-				found = withEntry(found, d.entry(d.number()), d.number(), at)
+			if kind, group := d.number(), GroupID(d.number()); group == id && (kind == recordEntry || kind == recordKept) {
+				found = withEntry(found, d.storedEntry(), d.number(), at)
 			}
 		}
-	}
+	})
 	return found, whole
+}
+
+func holdsEntry(fragments []*fragment, p position) bool {
+	return slices.ContainsFunc(fragments, func(f *fragment) bool { return f.termAt(p.index) == p.term })
 }
 
 // withEntry adds an entry to the fragment that it begins or carries on, unless some fragment has it.
 func withEntry(fragments []*fragment, e *raftpb.Entry, termBefore uint64, at location) []*fragment {
-	if slices.ContainsFunc(fragments, func(f *fragment) bool { return f.termAt(e.GetIndex()) == e.GetTerm() }) {
+	if holdsEntry(fragments, position{e.GetTerm(), e.GetIndex()}) {
 		return fragments
 	}
 	i := slices.IndexFunc(fragments, func(f *fragment) bool { return f.last() == position{termBefore, e.GetIndex() - 1} })

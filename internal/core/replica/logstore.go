@@ -46,6 +46,7 @@ type logStore struct {
 	segments []*segment // oldest first, numbered without gaps
 	waiting  []write    // for the next sync
 	buffer   []byte     // of a write that is done, for the next
+	labelled []byte     // the data of the entry that is being written
 	retired  []*segment // to become spares after the next sync in which no head keeps them
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
@@ -69,7 +70,6 @@ const (
 	recordRetired = 6
 	recordKept    = 7 // an entry that is no part of the log; see kept.go
 	recordPadding = 8
-	recordPartial = 9 // the intact proposals of a damaged entry; see scraps.go
 )
 
 const (
@@ -143,7 +143,9 @@ func (s *logStore) writeEntry(id GroupID, e *raftpb.Entry, termBefore uint64) lo
 
 func (s *logStore) writeEntryAs(kind uint64, id GroupID, e *raftpb.Entry, termBefore uint64) location {
 	return s.record(kind, id, func(b []byte) []byte {
-		return appendNumbers(appendEntry(appendNumbers(b, e.GetIndex()), e), termBefore)
+		s.labelled = appendLabelled(emptied(s.labelled), id, e)
+		sealLabels(s.labelled, s.segments[len(s.segments)-1].salt)
+		return appendNumbers(appendEntry(appendNumbers(b, e.GetIndex()), &raftpb.Entry{Term: e.Term, Type: e.Type, Data: s.labelled}), termBefore)
 	})
 }
 
@@ -218,7 +220,7 @@ func (s *logStore) readEntry(at location) *raftpb.Entry {
 	n, _ := seg.file.ReadAt(data, int64(at.offset)) // the checksum says whether that was enough
 	d := decoder{rest: openRecord(data[:n], seg.salt)}
 	_, _ = d.number(), d.number() // the kind and the group
-	if e := d.entry(d.number()); !d.bad {
+	if e := d.storedEntry(); !d.bad {
 		return e
 	}
 	return nil

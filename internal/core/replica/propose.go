@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -25,7 +24,7 @@ const (
 
 // The first byte of an entry's data says what it is. A new leader's first entry has no data.
 const (
-	kindProposals = 1 // each as a length, its bytes, and a checksum of both (see scraps.go)
+	kindProposals = 1 // each as a length and its bytes; on the disk each also has a label (salvage.go)
 	kindRestart   = 2 // flagWhole and flagLossy, and the nonce
 	kindBranch    = 3 // a nonce
 	kindVoid      = 4 // the index and the place of a proposal
@@ -57,27 +56,14 @@ func (g *Group) Propose(parts ...[]byte) error {
 		l.stopwatch.proposed = g.host.m.Now()
 		g.joinRound()
 	}
-	l.proposals = appendProposal(l.proposals, size, parts...)
+	l.proposals = appendNumbers(l.proposals, uint64(size))
+	for _, part := range parts {
+		l.proposals = append(l.proposals, part...)
+	}
 	l.unapplied += len(l.proposals) - before
 	g.wake()
 	g.host.proposed.thisPeriod++
 	return nil
-}
-
-func appendProposal(b []byte, size int, parts ...[]byte) []byte {
-	start := len(b)
-	b = appendNumbers(b, uint64(size))
-	for _, part := range parts {
-		b = append(b, part...)
-	}
-	return binary.LittleEndian.AppendUint32(b, uint32(xxh3.Hash(b[start:])))
-}
-
-// proposal skips the checksum, since the entry's own has been checked.
-func (d *decoder) proposal() []byte {
-	data := d.bytes()
-	d.take(4)
-	return data
 }
 
 func (g *Group) submitProposals() {

@@ -74,9 +74,9 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 }
 
 func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
-	if data := e.GetData(); len(data) > 0 && data[0] == kindProposals {
+	if data := e.GetData(); holdsProposals(data) {
 		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
-			if !yield(d.proposal()) {
+			if !yield(d.bytes()) {
 				return false
 			}
 		}

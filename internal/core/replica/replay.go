@@ -36,6 +36,8 @@ type replay struct {
 	retired uint32
 	// cutOff has the entries that lie past the end of a segment. See readCutOff.
 	cutOff map[GroupID][]*replicapb.Kept
+	// unreadable has the stretches in which proposals lie outside any intact record. See salvage.go.
+	unreadable map[GroupID][]*replicapb.Kept
 	// scraps are oldest first. Those before a group's firstScrap may be of another history.
 	scraps     []scrap
 	firstScrap map[GroupID]int
@@ -65,7 +67,10 @@ type segmentStart struct {
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
 	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, kept: map[GroupID][]*replicapb.Kept{}}
-	r := &replay{store: s, logger: logger, groups: map[GroupID]*replayed{}, cutOff: map[GroupID][]*replicapb.Kept{}, firstScrap: map[GroupID]int{}}
+	r := &replay{
+		store: s, logger: logger, groups: map[GroupID]*replayed{}, firstScrap: map[GroupID]int{},
+		cutOff: map[GroupID][]*replicapb.Kept{}, unreadable: map[GroupID][]*replicapb.Kept{},
+	}
 	spare, found := s.readSecret()
 	if found {
 		s.secret = spare
@@ -94,8 +99,8 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		l := r.groups[id].log(id, s)
 		logs[id], l.scraps, s.kept[id] = l, r.scraps[r.firstScrap[id]:], l.head.Kept
-		if cutOff := r.cutOff[id]; len(cutOff) > 0 {
-			l.setKept(slices.Concat(cutOff, l.head.Kept))
+		if found := slices.Concat(r.cutOff[id], r.unreadable[id]); len(found) > 0 {
+			l.setKept(slices.Concat(found, l.head.Kept))
 		}
 	}
 	return s, logs, nil
@@ -266,6 +271,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 			}
 			r.noteGap(seg)
 			r.keepScrap(data[seg.size:][:skip], seg.salt)
+			r.noteUnreadable(seg, data[seg.size:][:skip])
 			seg.size += uint32(skip)
 			continue
 		}
@@ -278,6 +284,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 	if known {
 		r.keepScrap(data[seg.size:], seg.salt)
 	}
+	r.noteUnreadable(seg, all[seg.size:])
 	r.readCutOff(seg, all, uint32(len(data)))
 	if err != nil || !known && !whole || known && seg.size < end {
 		r.noteGap(seg)
@@ -372,13 +379,14 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 		r.firstScrap[id] = len(r.scraps)
 	}
 	switch kind {
-	case recordStart, recordKept, recordPadding, recordPartial:
+	case recordStart, recordKept, recordPadding:
 		return !d.bad
 	case recordRetired:
 		r.retired = uint32(id)
 		return !d.bad
 	case recordErase:
 		delete(r.groups, id)
+		delete(r.unreadable, id)
 		return !d.bad
 	}
 	p := r.groups[id]

@@ -65,11 +65,11 @@ func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
 		slices.ContainsFunc(a.TermEnds, func(end *replicapb.Position) bool { return end.Term == p.GetTerm() && end.Index >= p.GetIndex() })
 }
 
-func (l *raftLog) hasGivenUp() bool { return len(keptFor(l.head.Kept, givenUp, overtaken)) > 0 }
+func (l *raftLog) hasGivenUp() bool { return len(keptFor(l.head.Kept, needRescue...)) > 0 }
 
 // rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
 func (g *Group) rescued(leader string) bool {
-	r, stretches := &g.rescue, keptFor(g.log.head.Kept, givenUp, overtaken)
+	r, stretches := &g.rescue, keptFor(g.log.head.Kept, needRescue...)
 	state, can := g.state.(Rescuer)
 	beforeALoss := func(k *replicapb.Kept) bool { return lastMark(k.Lineage) != lastMark(g.applied.Lineage) }
 	switch {
@@ -91,7 +91,7 @@ func (g *Group) rescued(leader string) bool {
 	return false
 }
 
-// finishRescue leaves the entries for the search of the logs.
+// finishRescue leaves the intact entries for the search of the logs.
 func (g *Group) finishRescue() {
 	kept := keptFor(g.log.head.Kept, replaced, beyondGap)
 	for _, k := range keptFor(g.log.head.Kept, givenUp, overtaken) {
@@ -106,8 +106,13 @@ func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	g.rescue.busy = true
 	g.host.offLoop(func() (err error) {
 		var found []*fragment
-		for _, k := range stretches {
+		for _, k := range keptFor(stretches, givenUp, overtaken) {
 			more, whole := reader.readKept(g.id, k)
+			found, read.whole = append(found, more...), read.whole && whole
+		}
+		intact := slices.Clip(found)
+		for _, k := range stretches {
+			more, whole := reader.salvage(g.id, k, intact)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
 		read.unsent, err = extractWrites(state, found)
@@ -136,7 +141,10 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 		for _, e := range f.entries {
 			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
 			yieldProposals(e, func(data []byte) bool {
-				proposals, sources, order = append(proposals, Proposal{order, data}), append(sources, from), order+1
+				if len(data) > 0 { // or else it is lost
+					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
+				}
+				order++
 				return true
 			})
 		}

@@ -23,12 +23,23 @@ type scrap struct {
 	salt   uint64
 }
 
-func (s scrap) body() []byte { return s.record[recordHeader:] }
+// body blanks the seals of the proposals (salvage.go), since they alone differ from one disk to another.
+func (s scrap) body() []byte {
+	pieces := bytes.Split(slices.Clone(s.record[recordHeader:]), tagOf(s.salt))
+	for _, afterTag := range pieces[1:] {
+		clear(afterTag[:min(len(afterTag), sealBytes-tagBytes)])
+	}
+	return bytes.Join(pieces, make([]byte, tagBytes))
+}
 
 // matches reports whether a body is the one that was written here. It does not rely on the record's length, which may be what is damaged.
 func (s scrap) matches(body []byte) bool {
 	length := binary.LittleEndian.AppendUint32(nil, uint32(len(body)))
-	return openRecord(slices.Concat(s.record[:8], length, body), s.salt) != nil
+	record := slices.Concat(s.record[:8], length, body)
+	d := decoder{rest: record[recordHeader:]}
+	_, _ = d.number(), d.number() // the kind and the group
+	sealLabels(d.entry(d.number()).GetData(), s.salt)
+	return openRecord(record, s.salt) != nil
 }
 
 // keepScrap keeps the first few, up to a reply's worth.
@@ -59,38 +70,13 @@ func (g *Group) combineScraps(from string, f *fragment) {
 // entryAmong returns a fragment of the one entry, or nil.
 func entryAmong(own []scrap, others [][]byte, id GroupID, want position) *fragment {
 	for _, s := range own {
-		copies := slices.DeleteFunc(append([][]byte{s.body()}, others...), func(b []byte) bool { return len(b) != len(s.body()) })
+		body := s.body()
+		copies := slices.DeleteFunc(append([][]byte{body}, others...), func(b []byte) bool { return len(b) != len(body) })
 		d := decoder{rest: combine(copies, s.matches)}
-		kind, group, e, termBefore := d.number(), GroupID(d.number()), d.entry(d.number()), d.number()
+		kind, group, e, termBefore := d.number(), GroupID(d.number()), d.storedEntry(), d.number()
 		if !d.bad && kind == recordEntry && group == id && want == (position{e.GetTerm(), e.GetIndex()}) {
-			return &fragment{want.index, []slot{{want.term, location{size: uint32(len(s.body()))}}}, []*raftpb.Entry{e}, termBefore}
+			return &fragment{want.index, []slot{{want.term, location{size: uint32(len(body))}}}, []*raftpb.Entry{e}, termBefore}
 		}
 	}
 	return nil
-}
-
-// keepIntactProposals keeps what can be saved of the entry before a fragment that is given up. An entry holds a whole round's
-// proposals, and each has a checksum of its own, so that damage to one does not cost the others. What is left is no entry
-// of any log, and is only for the ledger.
-func (l *raftLog) keepIntactProposals(f *fragment) {
-	for _, s := range l.scraps {
-		d := decoder{rest: s.body()}
-		kind, group, index, term, _, _ := d.number(), GroupID(d.number()), d.number(), d.number(), d.number(), d.number()
-		d.take(1) // this, the entry's type and its length may be what is damaged
-		if kind != recordEntry || group != l.id || (position{term, index}) != (position{f.termBefore, f.first - 1}) {
-			continue
-		}
-		data := []byte{kindProposals}
-		for len(d.rest) > 0 {
-			framed := d.rest
-			proposal := d.proposal()
-			if framed = framed[:len(framed)-len(d.rest)]; bytes.Equal(framed, appendProposal(nil, len(proposal), proposal)) {
-				data = append(data, framed...)
-			}
-		}
-		if len(data) > 1 {
-			at := l.store.writeEntryAs(recordPartial, l.id, &raftpb.Entry{Term: &term, Index: &index, Data: data}, 0)
-			l.keep(overtaken, &fragment{slots: []slot{{term, at}}})
-		}
-	}
 }

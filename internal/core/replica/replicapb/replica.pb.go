@@ -30,6 +30,7 @@ const (
 	Kept_BEYOND_GAP Kept_Reason = 1
 	Kept_GIVEN_UP   Kept_Reason = 2
 	Kept_OVERTAKEN  Kept_Reason = 3
+	Kept_UNREADABLE Kept_Reason = 4
 )
 
 // Enum value maps for Kept_Reason.
@@ -39,12 +40,14 @@ var (
 		1: "BEYOND_GAP",
 		2: "GIVEN_UP",
 		3: "OVERTAKEN",
+		4: "UNREADABLE",
 	}
 	Kept_Reason_value = map[string]int32{
 		"REPLACED":   0,
 		"BEYOND_GAP": 1,
 		"GIVEN_UP":   2,
 		"OVERTAKEN":  3,
+		"UNREADABLE": 4,
 	}
 )
 
@@ -2340,18 +2343,20 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
 	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12*\n" +
-	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\"\xc0\x01\n" +
+	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\"\xd0\x01\n" +
 	"\x04Kept\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.homeport.replica.Kept.ReasonR\x06reason\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x18\n" +
-	"\alineage\x18\x04 \x03(\aR\alineage\"C\n" +
+	"\alineage\x18\x04 \x03(\aR\alineage\"S\n" +
 	"\x06Reason\x12\f\n" +
 	"\bREPLACED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"BEYOND_GAP\x10\x01\x12\f\n" +
 	"\bGIVEN_UP\x10\x02\x12\r\n" +
-	"\tOVERTAKEN\x10\x03\"T\n" +
+	"\tOVERTAKEN\x10\x03\x12\x0e\n" +
+	"\n" +
+	"UNREADABLE\x10\x04\"T\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// sharedEntry is three acknowledged values in one entry, and its record in each node's log.
+type sharedEntry struct {
+	values  []string
+	records map[*node]location
+	path    func(segment uint32) string
+}
+
+func (c *cluster) writeSharedEntry(middle string) sharedEntry {
+	c.t.Helper()
+	leader, name := c.leader(0), fmt.Sprint(len(c.history[0]))
+	e := sharedEntry{[]string{"first " + name, "middle " + name + middle, "last " + name}, map[*node]location{}, leader.node.host.logs.path}
+	index := leader.group.log.last().index + 1
+	leader.node.m.Post(func() {
+		for _, value := range e.values {
+			leader.proposed[value] = leader.group.Propose([]byte(value)) == nil
+		}
+	})
+	c.Run(50 * time.Millisecond)
+	for _, n := range c.nodes {
+		if l := n.lists[0].group.log; l.last().index == index && c.acknowledged[0] == len(c.history[0]) {
+			e.records[n] = l.slot(index).at
+		} else {
+			c.t.Fatalf("the values do not share entry %d\n%s", index, c)
+		}
+	}
+	return e
+}
+
+// damage gives hit each copy of the record, with all that follows it in its file.
+func (e sharedEntry) damage(t *testing.T, hit func(record []byte)) {
+	for n, at := range e.records {
+		hit(n.file(t, e.path(at.segment))[at.offset:])
+	}
+}
+
+func (e sharedEntry) hitMiddle(record []byte) { record[bytes.Index(record, []byte(e.values[1]))] ^= 1 }
+func (e sharedEntry) others() []string        { return []string{e.values[0], e.values[2]} }
+
+// checkpointed returns a cluster that saves no further checkpoint by itself.
+func checkpointed(t *testing.T) *cluster {
+	c := newCluster(t, 1, 3, 1)
+	c.memory, c.mayForget = 64<<20, true
+	c.start(c.nodes...)
+	c.settle()
+	c.write(3)
+	c.checkpoint()
+	return c
+}
+
+func TestWritesOutliveTheFramingOfTheirEntry(t *testing.T) {
+	c := checkpointed(t)
+	e := c.writeSharedEntry("")
+	c.write(1)
+	later := c.history[0][len(c.history[0])-1]
+	c.powerCycle(func() {
+		e.damage(t, func(record []byte) { clear(record[:bytes.Index(record, []byte(e.values[0]))+1]) })
+	})
+	c.wantRescued([]string{e.values[1], e.values[2], later})
+}
+
+func TestWritesOutliveDamageToTheLastEntry(t *testing.T) {
+	for _, alsoWhatFollows := range []bool{false, true} {
+		t.Run(fmt.Sprint(alsoWhatFollows), func(t *testing.T) {
+			c := checkpointed(t)
+			e := c.writeSharedEntry("")
+			c.powerCycle(func() {
+				e.damage(t, func(record []byte) {
+					if e.hitMiddle(record); alsoWhatFollows {
+						clear(record[bytes.Index(record, []byte(e.values[2]))+len(e.values[2]):])
+					}
+				})
+			})
+			c.wantRescued(e.others())
+		})
+	}
+}
+
+func TestWritesOutliveDamageToManyEntries(t *testing.T) {
+	c := checkpointed(t)
+	var entries []sharedEntry
+	var want []string
+	for range mostScraps + 2 {
+		e := c.writeSharedEntry("")
+		c.write(1)
+		entries, want = append(entries, e), append(append(want, e.others()...), c.history[0][len(c.history[0])-1])
+	}
+	c.powerCycle(func() {
+		for _, e := range entries {
+			e.damage(t, e.hitMiddle)
+		}
+	})
+	c.wantRescued(want)
+}
+
+func TestWritesOutliveDamageThatIsFoundWhileRunning(t *testing.T) {
+	c := checkpointed(t)
+	e := c.writeSharedEntry("")
+	c.write(1)
+	later := c.history[0][len(c.history[0])-1]
+	c.Run(50 * time.Millisecond)
+	e.damage(t, e.hitMiddle)
+	for _, n := range c.nodes {
+		g := n.lists[0].group
+		n.m.Post(func() { g.spoiled = true; g.rewind() }) // as after a repair
+	}
+	c.Run(5 * time.Second)
+	c.wantRescued(append(e.others(), later))
+}
+
+// The document is a copy of another entry's record, from a log with another secret and of a later term.
+func TestADocumentCannotPassForWrites(t *testing.T) {
+	other := newCluster(t, 2, 3, 1)
+	other.start(other.nodes...)
+	other.settle()
+	other.write(50)
+	forged := other.writeSharedEntry(strings.Repeat(".", 10))
+	at := forged.records[other.node("a")]
+	document := string(other.node("a").file(t, forged.path(at.segment))[at.offset:][:at.size])
+
+	c := checkpointed(t)
+	e := c.writeSharedEntry(document)
+	c.powerCycle(func() { e.damage(t, e.hitMiddle) })
+	c.wantRescued(e.others())
+}
+
+// A torn write looks like damage. Its intact part is filed only if the group has had a loss, and lacks the entry.
+func TestAPowerLossFilesNothingThatTheGroupHas(t *testing.T) {
+	c := checkpointed(t)
+	e := c.writeSharedEntry("")
+	delete(e.records, c.node("a"))
+	c.powerCycle(func() {
+		e.damage(t, func(record []byte) { clear(record[bytes.Index(record, []byte(e.values[1])):]) })
+	})
+	for range 3 {
+		c.wantRescued(nil)
+		c.write(20)
+		c.powerCycle(func() {})
+	}
+	if !slices.Contains(c.history[0], e.values[2]) {
+		t.Fatal("the entry is gone")
+	}
+}
