@@ -70,6 +70,7 @@ A crash of one node therefore files nothing. A power loss of a whole region file
 
 ## Smaller mends
 
+- The log of a replica that is erased is now given up like any other, so its writes are filed if the group lacks them. Before, a replica that returned after a false vouch only offered them for repairs.
 - A log's lineage lay in one record. It is now written twice, a sector apart, and again whenever it changes. Writing it twice at first made an idle node with 30 groups and tiny segments trim its log for ever,
   since the heads of one trim counted toward the next. They no longer count.
 - A replica whose state can be read again stops Raft until it has rewound. It used to let Raft lower the commit index meanwhile, and then raise it a second time.
@@ -98,4 +99,5 @@ and the checker did not yet know such items. A seed takes another course wheneve
 - A write may be filed although it is in force: if the outbox has been trimmed past it and the last write that survived is not among the same run of entries, or if an operator vouched for the region while the other had the write.
 - A damaged end of the log looks like a torn write. If that happens on every node that had the last entry, its intact writes are in the ledger and not in force, and the loss is listed as possible.
 - What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
-- A replica that was away while an operator vouched for the others is erased when it returns. Its log is searched for damaged values until it has caught up, but its writes are not filed.
+- A replica that was away while an operator vouched for the others is erased when it returns. The writes that are still in its log are then filed, if the group lacks them. Those that its log had trimmed are not.
+  Nor are those of a term whose number the group has used again, or any if its disk has no room for both its store and the snapshot.

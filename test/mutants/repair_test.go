@@ -49,7 +49,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget the entries of a log that is erased",
-		[]edit{{"replica/erase.go", "g.log.keep(replaced, &fragment{slots: g.log.slots})", ""}},
+		[]edit{{"replica/erase.go", "g.log.keep(givenUp, &fragment{slots: g.log.slots})", ""}},
 		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
 	},
 	{

@@ -15,7 +15,8 @@ var errAbandoned = errors.New("the group has left its history behind")
 //
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
-// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go).
+// head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
+// and any of their writes that the group lacks go to the ledger (rescue.go).
 func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced(), false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.
@@ -42,7 +43,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 
 	forked := g.log.head.Forked && !g.unplaced()
 	if keepKeys {
-		g.log.keep(replaced, &fragment{slots: g.log.slots})
+		g.log.keep(givenUp, &fragment{slots: g.log.slots})
 	} else { // the next snapshot may need their room
 		g.log.head.Kept = keptFor(g.log.head.Kept, beyondGap, givenUp, overtaken, unreadable)
 	}

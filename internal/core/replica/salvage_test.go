@@ -151,3 +151,20 @@ func TestAPowerLossFilesNothingThatTheGroupHas(t *testing.T) {
 		t.Fatal("the entry is gone")
 	}
 }
+
+// Only a has the last writes, and it is away when an operator says that b and c have all that was acknowledged.
+func TestWritesOfAReplicaThatAVouchLeftOutAreRescued(t *testing.T) {
+	c := checkpointed(t)
+	a, b, behind := c.node("a"), c.node("b"), c.node("c")
+	c.kill(behind)
+	before := len(c.history[0])
+	c.write(3)
+	want := slices.Clone(c.history[0][before:])
+	c.kill(a)
+	c.wipe(b)
+	c.start(b, behind)
+	b.host.VouchDisks()
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.start(a)
+	c.wantRescued(want)
+}
