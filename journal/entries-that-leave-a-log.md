@@ -91,6 +91,9 @@ We ran the review's cases again on real processes, three nodes a region. These w
 Of 1,350 fresh seeds with damaged disks, run as this was built (`make simulate FROM=1030000000 SEEDS=750` and `FROM=1030001000 SEEDS=600`), one failed. In 1030000520 a replica returned after an operator's false word and filed writes that the others had lost,
 and the checker did not yet know such items. A seed takes another course whenever the code changes, so seed 1021005554 could not be replayed. `TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess` tells a story like it, and failed before.
 
+With the search for proposals, 150 more seeds passed (`make simulate FROM=1034000000 SEEDS=150`), both before and after an erased replica's writes were filed.
+So did 200 runs of `TestRandomLostEntries`, which now allows only the loss of the value that was hit, and not of its whole entry. We did not repeat the cases on real processes.
+
 ## What is left
 
 - A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.

@@ -50,7 +50,7 @@ var repairMutants = []mutant{
 	{
 		"repair: forget the entries of a log that is erased",
 		[]edit{{"replica/erase.go", "g.log.keep(givenUp, &fragment{slots: g.log.slots})", ""}},
-		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
+		catcher{"internal/core/replica", "TestWritesOfAReplicaThatAVouchLeftOutAreRescued"},
 	},
 	{
 		"repair: trim a log that has yet to be searched",
