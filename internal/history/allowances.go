@@ -47,6 +47,21 @@ func (t *tenant) oldDisksOwnUp(at time.Duration) bool {
 	return t.during(OldDisks, at, forever) != nil && (t.lossListed(pb.East) || t.lossListed(pb.West))
 }
 
+// oldDisksMayRevive reports whether an intent has a key, and all that is known of it was lost when its writer went back to old disks.
+// Say a leader that is cut off proposes it, and then passes it to its successor, which acknowledges it. Old disks may bring the
+// first proposal back in place of the second. Empty ones cannot.
+func (c *checker) oldDisksMayRevive(in *intent) bool {
+	for _, w := range in.writes {
+		rolledBack := func(f *Fault) bool {
+			return f.Kind == OldDisks && f.Target == writerOf(w.epoch).Name() && f.overlaps(w.sent, forever)
+		}
+		if w.fate != lost || !slices.ContainsFunc(c.faults, rolledBack) {
+			return false
+		}
+	}
+	return in.key != "" && len(in.writes) > 0
+}
+
 // copyGivenUp reports whether what a region held at that time may not have survived: it lost its
 // disks, or the other did, and a false word then let those old disks take over.
 func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {

@@ -58,6 +58,14 @@ func TestAllowed(t *testing.T) {
 			s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
 			s.fault(LostDisks, "west")
 		},
+		"a creation of unknown outcome after a loss of disks": func(s *story) {
+			s.filesCreation()
+			s.fault(LostDisks, "east")
+		},
+		"a lost delete whose first proposal old disks revive": func(s *story) {
+			s.losesDeleteAndMakesOne()
+			s.fault(OldDisks, "west")
+		},
 		"a late answer under the old epoch": func(s *story) { s.a3.End = s.now },
 		"an old epoch after a false word": func(s *story) {
 			s.fault(FalseWord, "")
@@ -200,6 +208,11 @@ var violations = []struct {
 		s.ledgerSays(discarded)
 	}},
 	{ruleLedger, "an outcome is unknown for no reason", func(s *story) { s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN) }},
+	{ruleLedger, "a creation's outcome is unknown for no reason", (*story).filesCreation},
+	{ruleResolution, "a request is discarded unasked", func(s *story) {
+		s.filesRequest("5", discarded)
+		s.fault(LostDisks, "west")
+	}},
 	{ruleAsked, "the ledger has a request that nobody sent", func(s *story) {
 		s.filesRequest("6", pb.StrandedState_STRANDED_STATE_OPEN)
 		s.fault(LostDisks, "west")
@@ -277,6 +290,11 @@ var violations = []struct {
 		s.survives(put("a", "1"))
 	}},
 	{ruleOnce, "a delete is applied twice", func(s *story) { s.survives(put("b", "")) }},
+	{ruleNotQueued, "a lost delete comes back from empty disks", (*story).losesDeleteAndMakesOne},
+	{ruleNotQueued, "a lost delete comes back from the other region's old disks", func(s *story) {
+		s.losesDeleteAndMakesOne()
+		s.fault(OldDisks, "east")
+	}},
 	{ruleOnce, "a takeover forgets a key, and rivals follow", func(s *story) {
 		s.commit(pb.West, "k1", put("a", "1"), refused(pb.Code_CODE_PRECONDITION_FAILED))
 		s.fault(Rivals, "west")

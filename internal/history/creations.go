@@ -22,7 +22,11 @@ func (t *tenant) checkCreation() {
 
 func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 	creates := func(call *Call) bool {
-		return call.Request.GetCreateTenant().GetHome() == item.Home && (!call.NotApplied() || item.OutcomeUnknown && t.disksLostSince(call.Start))
+		possible := !call.NotApplied()
+		if item.OutcomeUnknown { // It may have been refused, but only a loss of disks files it.
+			possible = t.disksLostSince(call.Start)
+		}
+		return call.Request.GetCreateTenant().GetHome() == item.Home && possible
 	}
 	replays := func(call *Call) bool { return !call.Request.GetResolve().Discard && !call.NotApplied() }
 	discardedAlike := func(other *pb.StrandedWrite) bool { return other.Home == item.Home && t.mayBeDiscarded(other) }

@@ -34,13 +34,7 @@ func (in *intent) forced() bool {
 }
 
 // open reports whether the intent can account for a write that no acknowledgement names.
-//
-// An acknowledged one can, if it has a key and all that is known of it was lost with a region's disks. Say a leader that is cut off
-// proposes it, and then passes it to its successor, which acknowledges it. Old disks bring the first proposal back in place of the second.
 func (in *intent) open() bool {
-	if in.key != "" && len(in.writes) > 0 && !slices.ContainsFunc(in.writes, func(w *write) bool { return w.fate != lost }) {
-		return true
-	}
 	return slices.ContainsFunc(in.causes(), func(c *Call) bool { return c.Response.GetCommit() == nil })
 }
 
@@ -108,6 +102,10 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		if !t.disksLostSince(byContent[content][i].attempts[0].Start) {
 			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost since it was sent", item)
 		}
+		discardedAlike := func(other *pb.StrandedWrite) bool { return mayShareKey(item, other) && t.mayBeDiscarded(other) }
+		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !slices.ContainsFunc(slices.Concat(t.requests, t.ledger), discardedAlike) {
+			t.violate(ruleResolution, "an item whose outcome is unknown was discarded though nobody asked for that", item)
+		}
 		forced := slices.DeleteFunc(t.replaysOf(&write{item: item}), func(c *Call) bool { return !c.Request.GetResolve().Force })
 		if len(forced) > 0 {
 			byContent[content] = append(byContent[content], &intent{key: item.IdempotencyKey, replays: forced})
@@ -138,7 +136,7 @@ func (t *tenant) checkUnmatched(unmatched []*write, byContent map[string][]*inte
 		if pools[content] == nil {
 			pools[content] = &pool{}
 			for _, in := range byContent[content] {
-				if in.open() {
+				if in.open() || t.oldDisksMayRevive(in) {
 					pools[content].causes = append(pools[content].causes, in.causes()...)
 					if in.survivor() == nil {
 						pools[content].spare++

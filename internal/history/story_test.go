@@ -151,6 +151,27 @@ func (s *story) filesRequest(value string, state pb.StrandedState) {
 	})
 }
 
+// losesDeleteAndMakesOne has West acknowledge a delete and lose it with its disks. The log has a delete that no answer names.
+func (s *story) losesDeleteAndMakesOne() {
+	token := s.commit(pb.West, "k5", put("b", ""), acknowledged(2, 6)).Response.GetCommit().Token
+	s.fault(LostDisks, "west")
+	s.survives(put("b", ""))
+	s.inBoth(func(e *ending) {
+		e.tokens[token], e.takeover.LossWindows = refused(pb.Code_CODE_LOST), []*pb.LossWindow{{Log: "west.0"}}
+	})
+	s.listsLoss(&pb.LossWindow{Log: "west.0"})
+}
+
+// filesCreation has the ledger list the tenant's creation with an unknown outcome.
+func (s *story) filesCreation() {
+	s.inBoth(func(e *ending) {
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "creation", Kind: pb.KindCreation, Tenant: "shop", Home: pb.East, OutcomeUnknown: true,
+			State: pb.StrandedState_STRANDED_STATE_OPEN, Conflict: pb.StrandedConflict_STRANDED_CONFLICT_TENANT,
+		})
+	})
+}
+
 // replaysBeforeStrandedDelete strands a delete of a, and then has a=3 replayed. The delete is listed with that conflict.
 func (s *story) replaysBeforeStrandedDelete(conflict pb.StrandedConflict) {
 	s.commit(pb.West, "k5", put("a", ""), acknowledged(2, 5))
