@@ -41,7 +41,8 @@ that the receiver refuses it and does not say that it is missing. That removed t
 - **We blamed the simulator for seed 1022005054,** since at the end no disk had the record intact, and we began to soften its fault. But at the start of the last process the record had been in a
   segment of the Raft log, just below the log's base. The search now reads trimmed entries that are still on the disk, and that seed passes with the fault as it was.
   A sweep in which every run returns to old disks did then find the fault at fault, once in some 1,500 runs. The one disk that had a record had it damaged, and no file in either region had it whole from that moment on.
-  The simulator now flips such a record's bits back, and no others.
+  The simulator now flips such a record's bits back. At first any later fault could do that, which would also have mended a record whose last sound copy the system had destroyed.
+  Now a fault takes back only the damage that it has itself just done, or has brought back with old disks.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 

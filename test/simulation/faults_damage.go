@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -39,10 +38,18 @@ var damageKinds = []faultKind{
 type harm struct {
 	// records has the nodes on which each record was damaged, by its padding's tag.
 	records map[string][]*process
+	// flips has the same damage, in the order in which it was done.
+	flips []flip
 	// entries are the bodies of the records that were damaged in some node's log.
 	entries map[string]bool
 	// ruined is the one node on which anything may be damaged. Then no record is damaged on any other.
 	ruined *process
+}
+
+// flip is the damage to one record on one node.
+type flip struct {
+	on           *process
+	tag, spoiled string
 }
 
 // planDamage has its own random numbers, as planBadLinks has.
@@ -103,6 +110,12 @@ func (f *fault) damageRecords() {
 		return
 	}
 	f.note(f.kind, f.region.Name())
+	f.flipRecords(h)
+	f.restartSome()
+}
+
+func (f *fault) flipRecords(h *harm) {
+	earlier := len(h.flips)
 	for _, p := range f.nodes[f.region] {
 		var tags []string
 		for _, path := range p.files(storeDir) {
@@ -113,28 +126,26 @@ func (f *fault) damageRecords() {
 		for range min(len(tags), mostFlips) {
 			if tag := pick(f.rand, tags...); len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
 				h.records[tag] = append(h.records[tag], p)
-				f.replace(p, []byte(tag), flipped(tag, len(h.records[tag])))
+				flipped := []byte(tag)
+				flipped[len(h.records[tag])] ^= 0x80
+				f.replace(p, []byte(tag), flipped)
+				h.flips = append(h.flips, flip{p, tag, string(flipped)})
 			}
 		}
 	}
-	f.spareLastCopies()
-	f.restartSome()
-}
-
-func flipped(tag string, at int) []byte {
-	b := []byte(tag)
-	b[at] ^= 0x80
-	return b
+	if f.regionLost == f.region {
+		f.spareLastCopies(h.flips[earlier:])
+	}
 }
 
 // spareLastCopies is for a region that has returned to old disks. Those may be of different moments, so that the node which
 // damageRecords spares is from before a record was written, and every log has dropped it. No system can read a record that is
 // intact on no disk of either region, so its bits are flipped back.
-func (f *fault) spareLastCopies() {
-	h, intact := f.harm[f.region], map[string]bool{}
-	if h == nil || f.regionLost != f.region {
-		return
-	}
+//
+// It must be given only the flips that the present fault has made or brought back. If the last copy of a record goes at any
+// other time, the system destroyed it, and the run must fail.
+func (f *fault) spareLastCopies(flips []flip) {
+	intact := map[string]bool{}
 	for _, p := range slices.Concat(f.nodes[pb.East], f.nodes[pb.West]) {
 		for _, path := range slices.Concat(p.files(storeDir), p.files(logDir)) {
 			for _, tag := range market.PaddingTag.FindAllString(string(p.contents(path)), -1) {
@@ -142,11 +153,9 @@ func (f *fault) spareLastCopies() {
 			}
 		}
 	}
-	for _, tag := range slices.Sorted(maps.Keys(h.records)) {
-		for i, p := range h.records[tag] {
-			if !intact[tag] {
-				f.replace(p, flipped(tag, i+1), []byte(tag))
-			}
+	for _, flip := range flips {
+		if !intact[flip.tag] {
+			f.replace(flip.on, []byte(flip.spoiled), []byte(flip.tag))
 		}
 	}
 }

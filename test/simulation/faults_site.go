@@ -74,5 +74,7 @@ func (f *fault) swapRegionDisks(empty bool) {
 	for _, p := range f.nodes[f.region] {
 		p.swapDisk(empty)
 	}
-	f.spareLastCopies()
+	if h := f.harm[f.region]; h != nil && !empty {
+		f.spareLastCopies(h.flips)
+	}
 }
