@@ -37,14 +37,14 @@ The model now holds with no excuse, and breaks without either check (`model/chec
 ## What we got wrong
 
 Our first run of the mended model still failed. A ruler that takes over again leaves out its terms twice, and a later rival that left out only one term tied with it. The fault was the model's: a region that was down when the
-other was given a word is absent, and the code has it leave out three. The model now does too.
+other was given a word is absent, and the code then had it leave out three. The model now does too, and three is the least that it needs.
 
 We had also believed that the shards' reports were needed for safety. The model holds without any one of the three rules about them, so it no longer lists those. We kept the reports, since they make a second takeover rare.
 
 ## The price
 
 - When a shard refuses, the whole region writes nothing for another 5.25 s, and its epochs rise twice. Besides the run above, this happens if a shard rejoins under a live rival during the wait that follows a false word.
-- The model has one shard a region and no moves. The three terms that an absent region leaves out do not cover a rival whose shards took over twice and that also had a move in flight; see below.
+- The model has one shard a region and no moves. So it did not show that three terms are too few for a rival whose shards took over twice and that also had a move in flight; see below.
 
 ## What a review found
 
@@ -54,9 +54,10 @@ Each of these is now a story in `internal/core/terms_test.go`, but for the last,
 |---|---|---|
 | Both rivals create a tenant of one name, or the winner replays the loser's creation | The earlier wrote under epoch 4 and the later under 3. A new tenant began above two epochs for each takeover, but nothing for the terms that were left out | Mended: those terms count too |
 | Both rivals had been down | An epoch fell from 6 to 5, or from 7 to 6, until they met. Every write of the loser reached the ledger. [No design avoids it](what-no-design-can-do.md#what-stands), but no alarm spoke of it | An alarm |
-| A shard takes over twice, with a move in flight | An epoch fell from 9 to 8 until they met. It takes a forgotten takeover that only some shards went through | The same alarm, and a known defect |
+| A shard takes over twice, with a move in flight | An epoch fell from 9 to 8 until they met. It takes a forgotten takeover that only some shards went through | Mended: a region that had been down leaves out a hundred terms |
 | A ruler is taken over while it is down, and the other region then dies | A failover is answered `done` and changes nothing. A `vouch`, which is false, took an epoch from 6 to 1 | The alarm names the safe way out, and it is a known defect |
 | A tenant is lost with its takeover and its region's disks, and is created again | Its epoch fell from 10 to 3, since only existing tenants were raised for a doubt | Mended: a new tenant begins above every doubt |
 
 By our arithmetic a fourth term would cover the third story, but not its kind. A shard's raise grows with the distance between its own term and the highest of any shard, and one rival may know of a higher one than the other does.
-So no fixed number is enough while shards can be left in different terms, and we did not add one.
+No fixed number is enough in theory, so at first we added none. But each step of that distance takes a takeover that was forgotten with a region's disks, and terms cost nothing, so a region that had been down now leaves out a hundred.
+The objection in the table above does not apply here: after a true word the other region had been down too, and leaves out as many if it is the next to take over.

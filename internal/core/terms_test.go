@@ -153,7 +153,7 @@ func TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm(t *testin
 	c.demandHigherEpochs(east, earlier)
 }
 
-// East was down, so it leaves out three terms. Its shards are in the second of them, and would raise their epochs only for the third.
+// East was down, so it leaves out a hundred terms. Its shards are already in the second of them, and would raise their epochs only for the rest.
 func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.T) {
 	c, _ := newWithUnreportedTerm(t)
 	c.freeze(east)
@@ -166,7 +166,7 @@ func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.
 	c.thaw(east)
 	c.Run(3 * time.Second)
 	c.must(east, confirmWitnessStoppedToo(west))
-	c.demandDecided(east, 5)
+	c.demandDecided(east, 102)
 	c.heal()
 	later := c.demandHigherEpochs(east, earlier)
 	c.start(west)
@@ -262,7 +262,7 @@ func TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName(t *testing.T) {
 	equal(c, "that the epoch has risen", c.createAndWrite(east, "cogs") > earlier, true)
 }
 
-// West's tenant goes through a takeover that leaves out three terms, and is undone with it.
+// West's tenant goes through a takeover that leaves out terms, and is undone with it.
 func TestAReplayedCreationPassesTheTermsThatALoserLeftOut(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.cut()
@@ -385,8 +385,8 @@ func partOfGroup(group uint32, batch []byte) []byte {
 }
 
 // Only bolt's shard went through a takeover that East has forgotten. It refuses East's next one, so acme's shard takes over twice,
-// with a move in flight. West's epoch for acme is then below East's, which docs/promises.md lists as a known defect.
-func TestALaterRivalWarnsThatItMayNotHavePassedOneWhichTookOverTwice(t *testing.T) {
+// with a move in flight. West must still write acme under a higher epoch than East did.
+func TestALaterRivalPassesOneWhichTookOverTwice(t *testing.T) {
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
 	c.create("bolt", west)
@@ -437,6 +437,7 @@ func TestALaterRivalWarnsThatItMayNotHavePassedOneWhichTookOverTwice(t *testing.
 	c.must(west, confirmWitnessStoppedToo(east))
 	c.awaitOwner("acme", west)
 	equal(c, "that West warns", c.hasAlarm(west, "lower epochs"), true)
+	c.demandHigherEpochs(west, earlier)
 	c.heal()
 	c.start(east)
 	c.converge()

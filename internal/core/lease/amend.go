@@ -179,8 +179,8 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 // A region whose lease has lapsed may have been taken over with the vote, in the next term. That holds
 // even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
-// a term out itself. It leaves out a third, since each term is worth an epoch, and a move may have taken one.
-// So of two true rivals the later wins, unless the earlier had been down too.
+// a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
+// leaves out many. Of two true rivals the later then wins, unless the earlier had been down too.
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
 	var missed uint64
 	switch {

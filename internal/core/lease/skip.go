@@ -24,8 +24,9 @@ type Skip struct {
 	WasAbsent bool
 }
 
-// skippedIfAbsent is how many terms a region leaves out if it had been down. See supposeDeposed.
-const skippedIfAbsent = 3
+// skippedIfAbsent is how many terms a region leaves out if it had been down. See supposeDeposed. It is far
+// more than one rival can use, and far less than the step by which epochs rise after a power loss.
+const skippedIfAbsent = 100
 
 func skipOf(r *leasepb.Reign, region pb.Region) Skip {
 	if !r.Rules(region) || r.GetSkipped() == 0 {
