@@ -194,8 +194,9 @@ func translate(request *pb.Request) (method, path string, body []byte) {
 
 func responseOf(request *pb.Request, header http.Header, content []byte) (*pb.Response, error) {
 	if request.GetGet() != nil {
-		epoch, seq := positionIn(header)
-		return &pb.Response{Body: &pb.Response_Get{Get: &pb.GetResponse{Value: content, Etag: header.Get("Etag"), Epoch: epoch, Seq: seq}}}, nil
+		found := &pb.GetResponse{Value: content, Etag: header.Get("Etag")}
+		found.Token, found.Epoch, found.Seq = writeNamedIn(header)
+		return &pb.Response{Body: &pb.Response_Get{Get: found}}, nil
 	}
 	var answer struct {
 		Token, Next string
@@ -226,13 +227,13 @@ func refusalOf(header http.Header, content []byte) (*pb.Error, error) {
 	// A code that the generator does not know counts as a wrong answer, as invalid does.
 	code := cmp.Or(pb.Code(pb.Code_value["CODE_"+strings.ToUpper(problem.Code)]), pb.Code_CODE_INVALID)
 	refusal := &pb.Error{Code: code, Detail: problem.Detail, OutcomeUnknown: problem.Outcome == "unknown"}
-	refusal.Epoch, refusal.Seq = positionIn(header)
+	refusal.Token, refusal.Epoch, refusal.Seq = writeNamedIn(header)
 	return refusal, nil
 }
 
-// positionIn returns zeros for headers that are missing or damaged.
-func positionIn(header http.Header) (epoch, seq uint64) {
+// writeNamedIn returns zeros for headers that are missing or damaged.
+func writeNamedIn(header http.Header) (token string, epoch, seq uint64) {
 	epoch, _ = strconv.ParseUint(header.Get("Homeport-Epoch"), 10, 64)
 	seq, _ = strconv.ParseUint(header.Get("Homeport-Seq"), 10, 64)
-	return epoch, seq
+	return header.Get("Homeport-Token"), epoch, seq
 }

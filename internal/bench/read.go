@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"cmp"
+
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/bench/oracle"
 	"tidewell.dev/homeport/internal/bench/results"
@@ -123,7 +125,8 @@ func (rd *read) checkGet(result client.Result) {
 		t.mu.Lock()
 		t.order.Saw(seen)
 		if rd.after.text != "" {
-			t.order.Honoured(rd.after.at, seen.At)
+			shown := cmp.Or(result.Response.GetGet().GetToken(), result.Err.GetToken())
+			t.order.Honoured(rd.after.at, seen.At, shown == rd.after.text)
 		}
 		t.mu.Unlock()
 	}

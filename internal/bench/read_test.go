@@ -30,3 +30,28 @@ func TestATokenReadThatEndsInTheOtherRegionIsFarOnlyIfItsOwnerIsDown(t *testing.
 		}
 	}
 }
+
+// The run's first token comes from a read, here of write 5 after a raise. Its second is that of its own write.
+func TestOnlyTheFirstTokensOwnWriteMayBeShownUnderAnEarlierEpoch(t *testing.T) {
+	first := token{text: "fifth", at: oracle.Position{Epoch: 1_000_001, Seq: 5}}
+	own := token{text: "sixth", at: oracle.Position{Epoch: 1_000_001, Seq: 6}}
+	for name, c := range map[string]struct {
+		after token
+		shown *pb.Error
+		wrong bool
+	}{
+		"the same write, before the raise":       {first, &pb.Error{Token: "fifth", Epoch: 1, Seq: 5}, false},
+		"a stranded write with the same number":  {first, &pb.Error{Token: "another fifth", Epoch: 1, Seq: 5}, true},
+		"an answer with no token":                {first, &pb.Error{Epoch: 1, Seq: 5}, true},
+		"an earlier write":                       {first, &pb.Error{Token: "fifth", Epoch: 1, Seq: 4}, true},
+		"a later write under the old epoch":      {first, &pb.Error{Token: "fifth", Epoch: 1, Seq: 6}, true},
+		"an acknowledged write's epoch is exact": {own, &pb.Error{Token: "sixth", Epoch: 1, Seq: 6}, true},
+	} {
+		wrong := false
+		shop := &tenant{order: oracle.NewOrder(oracle.Start{At: first.at}, false, func(string, ...any) { wrong = true })}
+		rd := &read{operation: operation{run: &run{}, tenant: shop}, after: c.after}
+		if rd.checkGet(client.Result{Err: c.shown}); wrong != c.wrong {
+			t.Errorf("%s: judged wrong is %v", name, wrong)
+		}
+	}
+}

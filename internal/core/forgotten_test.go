@@ -131,6 +131,25 @@ func carriesEntries(topic machine.Topic, body []byte) bool {
 	return topic == machine.TopicMirror && !greeting(topic, body)
 }
 
+// The benchmark's checker relies on this to tell a copy that is behind a raise from one that ignores a token.
+func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	written := c.must(west, put("bolt", "a", "1", "")).GetCommit()
+	c.converge()
+	c.dropFrom(west, carriesEntries)
+	c.restartWestInDoubt()
+	c.Run(5 * time.Second)
+	raised := c.must(west, get("bolt", "a", written.Token)).GetGet()
+	behind := c.must(east, get("bolt", "a", raised.Token)).GetGet()
+	equal(c, "the epoch in West", raised.Epoch, written.Epoch+1_000_000)
+	equal(c, "the epoch in East", behind.Epoch, written.Epoch)
+	for _, shown := range []*pb.GetResponse{raised, behind} {
+		equal(c, "the token", shown.Token, written.Token)
+		equal(c, "the seq", shown.Seq, written.Seq)
+		equal(c, "the record", string(shown.Value), "1")
+	}
+}
+
 func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, carriesEntries)

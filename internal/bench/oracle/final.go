@@ -30,9 +30,15 @@ func (o *Order) ConditionFailed(w *Write) {
 	o.refusals = append(o.refusals, refusal{*w.If, w.Serial, o.begun})
 }
 
-// Honoured judges a read that was asked to follow a token.
-func (o *Order) Honoured(token, shown Position) {
+// Honoured judges a read that was asked to follow a token. sameWrite says that it answered with that very token.
+//
+// The run's first token came from a read, which gives the tenant's epoch, and that may be later than the epoch of the
+// token's write. Say write 5 was made under epoch 1, and East has since raised the tenant to 1,000,001. Until West hears
+// of the raise, it rightly shows epoch 1 seq 5. So would a copy that wrongly served a stranded write 5, but not with
+// the same token. Every other token came from an acknowledgement, whose epoch is the write's own.
+func (o *Order) Honoured(token, shown Position, sameWrite bool) {
 	switch {
+	case token == o.start.At && sameWrite && shown.Seq == token.Seq:
 	case shown.Seq < token.Seq || shown.Epoch < token.Epoch:
 		o.complain("a read after the token of %v showed %v", token, shown)
 	case shown.Epoch > token.Epoch:
@@ -97,14 +103,17 @@ func (o *Order) Written(end Position) iter.Seq2[uint32, Version] {
 	}
 }
 
-// holds reports whether a write's position is part of a prefix.
+// holds reports whether a write's position is part of a prefix. Both regions had all writes up to the start.
 func (o *Order) holds(prefix, at Position) bool {
+	if at.Seq <= o.start.At.Seq {
+		return true
+	}
 	for s, last := range o.prefix(prefix) {
 		if s.epoch == at.Epoch {
 			return s.first <= at.Seq && at.Seq <= last
 		}
 	}
-	return at.Seq <= o.start.At.Seq
+	return false
 }
 
 // checkSequence makes sure that each sequence number up to the end went to one write, and no write got two.

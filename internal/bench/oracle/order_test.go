@@ -56,10 +56,12 @@ func TestTakeovers(t *testing.T) {
 		"a write is filed twice":                  {func(t *trial) { t.Close(end, append(ledger, ledger...)) }, "in the ledger twice"},
 		"a kept write is filed":                   {func(t *trial) { t.Close(end, []Filed{{Position{1, 2}, 1}}) }, "both in the ledger"},
 		"a kept write is called stranded":         {func(t *trial) { t.ToldStranded(Position{1, 2}); t.Close(end, ledger) }, "was kept"},
-		"a stranded token is honoured":            {func(t *trial) { t.Honoured(Position{1, 3}, end); t.Close(end, ledger) }, "was stranded"},
+		"a stranded token is honoured":            {func(t *trial) { t.Honoured(Position{1, 3}, end, false); t.Close(end, ledger) }, "was stranded"},
+		"the first token outlives the takeover":   {func(t *trial) { t.Honoured(Position{1, 1}, end, false); t.Close(end, ledger) }, ""},
+		"the first token is called stranded":      {func(t *trial) { t.ToldStranded(Position{1, 1}); t.Close(end, ledger) }, "was kept"},
 		"a read shows writes that nobody made":    {func(t *trial) { t.Saw(Sight{Position{2, 9}, 0, 1}); t.Close(end, ledger) }, "never acknowledged"},
 		"a true answer follows a false one": {func(t *trial) {
-			t.Honoured(Position{1, 3}, end)
+			t.Honoured(Position{1, 3}, end, false)
 			t.ToldStranded(Position{1, 3})
 			t.Close(end, ledger)
 		}, "was stranded"},
