@@ -36,6 +36,20 @@ The gateway gives up only when every region that it can reach says so. A region 
 **A wrong guess.** We thought that was enough, and the drill's shop then failed 4 and 6 of some 180 requests. The drill cuts the link and then kills East. For about a second and a half West goes on saying `link_cut`, which was true.
 The gateway had been going around the cut, and so knew better: it had heard East a moment ago. Now it believes `link_cut` only if it has not heard the other region for 2 s. So in a real cut, writes are held for the first 2 s.
 
+## The drill asked the impossible
+
+Later a local gateway was put behind the link, so that `homeport local cut` cuts it off as it would a real one. The drill then failed once on a busy machine, and we suspected the proxy, or the longer wait for writes.
+It was neither. The drill cuts the link, kills East, and heals the link only after West has taken over. Its shop used East's gateway, which in all that time could reach no living node.
+So the shop was no longer served by the takeover at all. It was served by the heal, and only if the script got there within the gateway's 10 s. That took 8 to 10 s, about half of it for a `homeport status` that waits for the dead region.
+
+| `scripts/drill`, five at once on eight cores beside 40 to 60 busy loops | Failed | With 8 s more before the heal |
+|---|---|---|
+| The shop's gateway is behind the cut | 3 of 12, each 10 s after East's death | 1 of 1 failed |
+| The shop's gateway reaches both regions | 0 of 11 | 0 of 1 failed |
+
+To hold writes for longer would only have moved the race. To let a local gateway around the cut once its region is dead would have made the local network kinder than any real one. So the shop now has a gateway of its own, outside both regions,
+which is the network that the drill was written for. Its steps, its pauses and its demand that no request fail are the same. **An application that is cut off together with a dead region gets no answers,** and no gateway can change that.
+
 ## Callers who share a connection
 
 We ran sixteen of the attacks of `test/hostile` against a gateway of 512 MiB. No neighbour's request failed, and the gateway never held more than 483 MiB. But a connection carries its bytes in order,
@@ -54,7 +68,7 @@ The second set also found a bug. A node refuses a large batch on a connection th
 
 ## Smaller things
 
-- A gateway is a node's own `api` in front of the Go client, so there is one front door to defend. The contract tests run through it unchanged, but for the cut, which a local gateway goes around.
+- A gateway is a node's own `api` in front of the Go client, so there is one front door to defend. The contract tests run through it unchanged, but for the cut.
 - The Go client finds nodes from the routes, and so left its gateway after 2 puts of 100. Routes now say `via_gateway`.
 - A write whose caller has hung up is not tried again. Otherwise it could land ten seconds later, over a newer one.
 - A certificate from `homeport certs --gateway` names no site. With a node's kind of certificate, every gateway could have joined the cluster.
