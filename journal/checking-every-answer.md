@@ -38,6 +38,16 @@ the right answer was 10% of that, and decoding responses 21%. A document of 500 
 - Far token reads in a cut were reported as `unavailable`. The server holds each attempt for a second before it says
   `not_caught_up`; the client's deadline cut the last one short, and it reported that. The client now keeps the refusal that says why.
 
+## A token's epoch
+
+After a restart that raised every epoch, the generator called answers wrong: "a read after the token of epoch 1000001 seq 1 showed epoch 1 seq 1". To see that, stop a local cluster with a long round trip, move its folder,
+and start it and the generator together. The system was right. A run's first token comes from a read, which gives the tenant's epoch and not that of the token's write. The other region had that write and had yet to hear of the raise,
+so it showed the same records with the same token. A planned move can do the same. A token could have been made to wait for the epoch as well, but then one write would have several tokens, and a read would wait for something that changes no record.
+
+We did not simply stop comparing epochs, since a stranded write has the same `seq` as the one that replaced it. An earlier epoch now passes only for the run's first token, and only if the answer has that very token and its `seq`.
+
+The same reading found a second mistake. Once a tenant had been written and then taken over, the oracle took the first token's write for stranded. It would have complained of a read that honoured that token, and let a false `stranded` pass.
+
 ## Timing
 
 A conditional update needs a read first. Timing the write from the read's answer would hide a stall, and timing it

@@ -89,4 +89,4 @@ We did not time a list on a cluster.
 - **A cache that is filled after the read** would keep an old row for good, if a write and an eviction came between. The entry is added first, and a planted bug checks it.
 - **The new cache was shown before the batch that switches banks was committed,** as the old index had been. A reader could then have cached that a tenant of the new bank does not exist. We found that by reading, and no test covers it.
 - **Hundreds of wrong answers that were not.** We started a cluster from a copy of its folders, so both regions raised every epoch. A token names a write and not an epoch, so a lagging region may show that write under the old epoch.
-  The load generator takes the epoch of its first read for part of the token, and complains. With no restart there were none.
+  The load generator took the epoch of its first read for part of the token, and complained. It [has been mended](checking-every-answer.md#a-tokens-epoch).
