@@ -48,14 +48,7 @@ func TestAFloodOnSlowMachinesIsServedOrShed(t *testing.T) {
 			c.slowRounds(east, 800*time.Millisecond)
 			responses, await := c.sendAll(n, bulkCommits("acme", 100)...)
 			await()
-			var served uint64
-			for _, r := range responses {
-				if e := r.GetError(); e == nil {
-					served++
-				} else if e.Code != pb.Code_CODE_OVERLOADED || e.OutcomeUnknown {
-					t.Fatalf("a write was neither served nor shed: %v", e)
-				}
-			}
+			served := c.servedOrShed(responses)
 			c.Run(5 * time.Second)
 			equal(c, "seq", c.tenant(east, "acme").Seq, served)
 		})
@@ -89,4 +82,38 @@ func TestAForwardedWriteOutlastsABusyOwner(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The owner answers throughout. But a write's last attempt may have too little time left to cross the link.
+func TestAForwardedFloodIsServedOrShed(t *testing.T) {
+	c := newSteadyCluster(t)
+	leader, others := c.leaderOf(west, "east")
+	before := c.tenant(east, "east").Seq
+	c.slowRounds(east, 800*time.Millisecond)
+	var floods [][]*pb.Response
+	var awaits []func()
+	for i := range 150 {
+		responses, await := c.sendAll([]*node{leader, others[0]}[i%2], bulkCommits("east", 2)...)
+		floods, awaits = append(floods, responses), append(awaits, await)
+		c.Run(20 * time.Millisecond)
+	}
+	var served uint64
+	for i, responses := range floods {
+		awaits[i]()
+		served += c.servedOrShed(responses)
+	}
+	c.Run(5 * time.Second)
+	equal(c, "seq", c.tenant(east, "east").Seq, before+served)
+}
+
+// servedOrShed counts the writes that were served, and demands that the others were refused as overloaded and not applied.
+func (c *cluster) servedOrShed(responses []*pb.Response) (served uint64) {
+	for _, r := range responses {
+		if e := r.GetError(); e == nil {
+			served++
+		} else if e.Code != pb.Code_CODE_OVERLOADED || e.OutcomeUnknown {
+			c.Fatalf("a write was neither served nor shed: %v", e)
+		}
+	}
+	return served
 }

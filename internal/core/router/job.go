@@ -65,7 +65,7 @@ type job struct {
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
 	// ended without saying whether it did.
 	out, uncertain bool
-	// queued says that it has had to wait behind other writes, here or at a node that it was passed to.
+	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
 }
 
@@ -187,10 +187,11 @@ func (r *Router) expire(j *job) {
 }
 
 // whyLate returns the answer to a job whose time has run out. A write that has spent some of it in a queue was stopped
-// by load, even if it then also met a change of leader: without the queue it would have had time for that.
+// by load, even if it then also met a change of leader, or its last attempt expired on the link: without the queue it
+// would have had time for that. An owner that has really fallen silent is refused for that by forward, before time runs out.
 func (j *job) whyLate() *pb.Response {
-	switch {
-	case j.queued && j.isWrite() && (j.fallback == nil || j.fallback.GetError().GetCode() == pb.Code_CODE_UNAVAILABLE):
+	switch last := j.fallback.GetError().GetCode(); {
+	case j.queued && j.isWrite() && (j.fallback == nil || last == pb.Code_CODE_UNAVAILABLE || last == pb.Code_CODE_OWNER_UNREACHABLE):
 		return errShed().Response()
 	case j.fallback != nil:
 		return j.fallback

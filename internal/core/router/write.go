@@ -104,6 +104,7 @@ func (r *Router) cross(j *job, s *shard.Shard, epoch uint64) {
 		case o.Response != nil:
 			r.respond(j, o.Response)
 		case o.Queued:
+			j.queued = true
 			r.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", r.region.Other().Name()))
 		default:
 			r.later(j, r.errOwnerUnreachable(request))
