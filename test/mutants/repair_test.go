@@ -53,6 +53,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestWritesOfAReplicaThatAVouchLeftOutAreRescued"},
 	},
 	{
+		"repair: let the segments of an erased log be used again before a damaged value is sought in them",
+		[]edit{{"replica/erase.go", "g.log.keep(givenUp, &fragment{slots: g.log.slots})", ""}},
+		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
+	},
+	{
 		"repair: trim a log that has yet to be searched",
 		[]edit{{"replica/retain.go", "g.mayNeedItsLog())", "false)"}},
 		catcher{"internal/core/replica", "TestALogIsKeptUntilItHasBeenSearched"},

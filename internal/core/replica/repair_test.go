@@ -404,6 +404,7 @@ func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
 		place := len(c.history[0]) - 1
 		last.m.Post(func() { last.lists[0].group.erase("the test says so") })
 		c.write(300)
+		c.turnOverLog(last)
 		for _, n := range c.nodes[:2] {
 			c.spoilValue(n, storeFolder, 0, place)
 			n.spoil(logFolder, c.history[0][place])
@@ -415,6 +416,23 @@ func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
 		c.heal()
 		c.mended()
 	}
+}
+
+// turnOverLog fills a node's log, as its other groups would, until its present segments have been retired and could have been used again.
+func (c *cluster) turnOverLog(n *node) {
+	h := n.host
+	beyond := h.logs.written.segment + 2*keptSegments
+	c.await("the log to turn over", time.Minute, func() bool {
+		n.m.Post(func() {
+			for range 10 {
+				h.sorted[0].log.saveHeadWith(h.sorted[0].applied)
+			}
+			h.syncer.request()
+			h.turnSoon()
+		})
+		c.Run(10 * time.Millisecond)
+		return h.logs.segments[0].number > beyond
+	})
 }
 
 func TestAValueThatIsDamagedInEveryStoreComesFromTheLog(t *testing.T) {
