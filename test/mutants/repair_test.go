@@ -95,7 +95,7 @@ var repairMutants = []mutant{
 	{
 		"repair: keep what a shard has trimmed only in its store",
 		[]edit{{"replica/checkpoint.go", "g.logSummary()", ""}},
-		catcher{"internal/core", "TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionThatWasLongAway"},
+		catcher{"internal/core/replica", "TestACheckpointPutsItsSummaryInTheLog"},
 	},
 	{
 		"repair: reassemble a shard while its disks only refuse reads",
