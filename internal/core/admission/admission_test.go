@@ -396,3 +396,26 @@ func TestACredentialGainsNothingBySpreadingBulkCommitsOverTenants(t *testing.T) 
 		t.Errorf("%d of the neighbour's bulk commits were shed, and %d a second served", neighbour.shed, neighbour.served())
 	}
 }
+
+func TestACredentialThatFloodsATenantHoldsUpNoOtherCredentialThere(t *testing.T) {
+	n := newNode()
+	flood, neighbour := n.offer("shared", 4, 3*capacity, 1), n.offer("shared", 4, 100, 1)
+	flood.credential, neighbour.credential = "importer", "shop"
+	if n.settle(flood, neighbour); neighbour.shed > 0 || flood.shed == 0 || neighbour.p99() > 2*windowTime {
+		t.Errorf("%d of the neighbour's writes were shed, and %d of the flood's; the neighbour's p99 was %v", neighbour.shed, flood.shed, neighbour.p99())
+	}
+}
+
+func TestACredentialsCostlyWritesHoldUpNoOtherCredentialOfTheirTenant(t *testing.T) {
+	n := newNode()
+	neighbour := n.offer("shared", 1, 100, 1)
+	var send func()
+	send = func() {
+		n.Write("importer", "shared0", 24, n.m.Now().Add(3*time.Second), costlyWrite{write{node: n, traffic: &traffic{}}})
+		n.world.After(time.Millisecond, send)
+	}
+	send()
+	if n.settle(neighbour); neighbour.shed > 0 || neighbour.p99() > 30*time.Millisecond {
+		t.Errorf("%d of the neighbour's writes were shed, and %d served a second", neighbour.shed, neighbour.served())
+	}
+}

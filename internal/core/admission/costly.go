@@ -40,8 +40,8 @@ func (p Pass) Settle(bytes int) {
 		return
 	}
 	rest := time.Duration(unpaid) * restPerByte
-	p.writes.rest(quota.PayerOf("", p.tenant.name), rest)
-	p.writes.rest(p.credential, rest/2)
+	p.writes.rest(p.tenant.payer, rest)
+	p.writes.rest(p.tenant.credential, rest/2)
 }
 
 func (w *writes) rest(payer quota.Payer, rest time.Duration) {
@@ -69,8 +69,8 @@ func (p Pass) risk(sign int) {
 	if p.tenant.mayRead += sign * p.mayRead; p.mayRead < riskyBytes {
 		return
 	}
-	if p.writes.mayReadBy[p.credential] += sign * p.mayRead; p.writes.mayReadBy[p.credential] == 0 {
-		delete(p.writes.mayReadBy, p.credential)
+	if p.writes.mayReadBy[p.tenant.credential] += sign * p.mayRead; p.writes.mayReadBy[p.tenant.credential] == 0 {
+		delete(p.writes.mayReadBy, p.tenant.credential)
 	}
 }
 
@@ -81,15 +81,15 @@ func (w *writes) held(t *tenant, next waiter) bool {
 		return true
 	}
 	if next.MayRead() >= riskyBytes {
-		state := w.probations[next.credential]
-		if w.mayReadBy[next.credential]+next.MayRead() > mostMayRead || state != nil && w.control.m.Now() < state.restsUntil {
+		state := w.probations[t.credential]
+		if w.mayReadBy[t.credential]+next.MayRead() > mostMayRead || state != nil && w.control.m.Now() < state.restsUntil {
 			return true
 		}
 	}
 	if len(w.probations) == 0 {
 		return false
 	}
-	state := w.probations[quota.PayerOf("", t.name)]
+	state := w.probations[t.payer]
 	if state == nil {
 		return false
 	}

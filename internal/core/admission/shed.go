@@ -23,10 +23,10 @@ type arrival struct {
 }
 
 func (w *writes) arrive(t *tenant, next waiter) {
-	of := w.waitingBy[next.credential]
+	of := w.waitingBy[t.credential]
 	if of == nil {
 		of = &arrivals{}
-		w.waitingBy[next.credential], w.credentials = of, append(w.credentials, of)
+		w.waitingBy[t.credential], w.credentials = of, append(w.credentials, of)
 	}
 	of.order.PushBack(arrival{t, next.asked})
 	of.waiting++
@@ -45,7 +45,7 @@ func (w *writes) patienceOf(of *arrivals) time.Duration {
 // shedLate sheds from the front, so that those who are served have not waited long either.
 func (w *writes) shedLate(t *tenant) {
 	for now := w.control.m.Now(); len(t.waiting) > 0; {
-		if next := &t.waiting[0]; now < next.deadline && now.Sub(next.asked) < w.patienceOf(w.waitingBy[next.credential]) {
+		if next := &t.waiting[0]; now < next.deadline && now.Sub(next.asked) < w.patienceOf(w.waitingBy[t.credential]) {
 			return
 		}
 		w.take(t).Shed()

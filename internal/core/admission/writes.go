@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// allowance is what a tenant may have under way without waiting for spare capacity.
+	// allowance is what a tenant may have under way, for each credential, without waiting for spare capacity.
 	allowance = 48
 	// Beyond it, small writes go at assuredPace or better, until assuredWindow of them are under way.
 	// The others' comfort cannot be the only judge: they are also slowed by the tenant's reads, and by
@@ -38,12 +38,11 @@ type Writer interface {
 
 // Pass is an admitted write's place in a window.
 type Pass struct {
-	writes     *writes
-	tenant     *tenant
-	credential quota.Payer
-	cost       Cost
-	mayRead    int
-	excess     bool
+	writes  *writes
+	tenant  *tenant
+	cost    Cost
+	mayRead int
+	excess  bool
 	// asked is set if the write is one by which comfort is judged.
 	asked machine.Instant
 }
@@ -73,16 +72,18 @@ type writes struct {
 	sweeping    bool
 }
 
-// queueName keeps a tenant's bulk commits, which are each more than its allowance, apart from its other writes.
-// Otherwise its buyers would wait for as long as its import is held back.
+// queueName names a queue by its payer, which is one tenant under one credential. A queue is first come, first served, so two
+// credentials that shared one would share a flood. For the same reason a payer's bulk commits, which are each more than its
+// allowance, are kept apart from its other writes: its buyers would wait for as long as its import is held back.
 type queueName struct {
-	name string
-	bulk bool
+	payer quota.Payer
+	bulk  bool
 }
 
-// tenant is one of a tenant's two queues.
+// tenant is one of the two queues that a tenant has under a credential.
 type tenant struct {
 	queueName
+	credential               quota.Payer
 	waiting                  []waiter
 	allowed, excess          Cost // under way
 	mayRead                  int  // by the writes under way
@@ -91,7 +92,6 @@ type tenant struct {
 
 type waiter struct {
 	Writer
-	credential      quota.Payer
 	cost            Cost
 	asked, deadline machine.Instant
 }
@@ -99,14 +99,14 @@ type waiter struct {
 // Write admits or sheds a tenant's write under a credential, perhaps at once. It admits none after its deadline.
 func (c *Control) Write(credential, name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
-	now, queue := c.m.Now(), queueName{name, cost > allowance}
+	now, queue := c.m.Now(), queueName{quota.PayerOf(credential, name), cost > allowance}
 	c.wrote = now
 	t := w.tenants[queue]
 	if t == nil {
-		t = &tenant{queueName: queue}
+		t = &tenant{queueName: queue, credential: quota.PayerOf(credential, "")}
 		w.tenants[queue] = t
 	}
-	next := waiter{writer, quota.PayerOf(credential, ""), cost, now, deadline}
+	next := waiter{writer, cost, now, deadline}
 	if w.line.Empty() && len(t.waiting) == 0 && w.flying < c.window && t.allowed+cost <= allowance && !w.held(t, next) {
 		w.admit(t, next)
 		return
@@ -144,9 +144,9 @@ func (t *tenant) fits() bool { return t.allowed+t.waiting[0].cost <= allowance }
 func (w *writes) take(t *tenant) waiter {
 	first := pop(&t.waiting)
 	w.waiting--
-	of := w.waitingBy[first.credential]
+	of := w.waitingBy[t.credential]
 	if of.waiting--; of.waiting == 0 {
-		delete(w.waitingBy, first.credential)
+		delete(w.waitingBy, t.credential)
 	}
 	return first
 }
@@ -165,11 +165,11 @@ func (w *writes) place(t *tenant) {
 	case t.fits():
 		if !t.inLine {
 			t.inLine = true
-			w.line.Push(t.waiting[0].credential, t)
+			w.line.Push(t.credential, t)
 		}
 	case !t.inExcess:
 		t.inExcess = true
-		w.excessLane(t).awaitAs(t.waiting[0].credential, func() { w.serveExcess(t) })
+		w.excessLane(t).awaitAs(t.credential, func() { w.serveExcess(t) })
 	}
 }
 
@@ -197,7 +197,7 @@ func (w *writes) serve() {
 }
 
 func (w *writes) admit(t *tenant, next waiter) {
-	pass := Pass{writes: w, tenant: t, credential: next.credential, cost: next.cost, mayRead: next.MayRead()}
+	pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead()}
 	pass.risk(1)
 	// A tenant that floods or imports must not be protected from itself.
 	if !t.inExcess && t.excess == 0 && t.allowed+next.cost <= allowance/4 {
@@ -212,7 +212,7 @@ func (w *writes) serveExcess(t *tenant) {
 	t.inExcess = false
 	if w.ready(t) && !t.fits() {
 		next := w.take(t)
-		pass := Pass{writes: w, tenant: t, credential: next.credential, cost: next.cost, mayRead: next.MayRead(), excess: true}
+		pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true}
 		pass.risk(1)
 		t.excess += next.cost
 		w.excessLane(t).beginAt(w.excessPace(t), next.cost)

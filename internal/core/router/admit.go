@@ -27,7 +27,7 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 	if request.GetCreateTenant() != nil {
 		// Each creation names another tenant, and would bring an allowance of its own. So all of one
 		// credential's count as one tenant's writes, under a name that no tenant can have.
-		tenant = "creations by " + j.Actor
+		tenant = "its creations"
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
 	c := &candidate{router: r, job: j, shard: s, mayRead: s.MayRead(request)}
