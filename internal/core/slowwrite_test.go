@@ -5,19 +5,25 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // slowRounds makes each round of Raft in a region take so long, as on machines that are short of processors.
 func (c *cluster) slowRounds(region pb.Region, round time.Duration) {
+	c.slowTopic(region, machine.TopicRaft, round/2)
+}
+
+// slowTopic makes a region's messages of one topic take so long.
+func (c *cluster) slowTopic(region pb.Region, slowed machine.Topic, delay time.Duration) {
 	usual, slow := c.Delay, false
 	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
-		slow = from.Site == machine.Site(region) && topic == machine.TopicRaft
+		slow = from.Site == machine.Site(region) && topic == slowed
 	}
 	c.Delay = func(from, to machine.Peer) time.Duration {
 		if slow {
-			return round / 2
+			return delay
 		}
 		return usual(from, to)
 	}
@@ -116,4 +122,24 @@ func (c *cluster) servedOrShed(responses []*pb.Response) (served uint64) {
 		}
 	}
 	return served
+}
+
+// The owner answers every probe, while each attempt waits so long behind other traffic that it arrives expired.
+func TestAForwardedWriteThatExpiresOnABusyLinkIsShed(t *testing.T) {
+	c := newSteadyCluster(t)
+	leader, _ := c.leaderOf(west, "east")
+	c.slowTopic(west, machine.TopicFarWrite, 800*time.Millisecond)
+	equal(c, "the writes served", c.servedOrShed([]*pb.Response{c.doAt(leader, put("east", "k", "1", ""))}), 0)
+}
+
+// A write can run out of time before it comes to be admitted: here it waits for a worker to read its tenant from the disk.
+func TestAWriteThatWaitsForAWorkerUntilItsTimeIsUpIsShed(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.TenantCacheBytes = 2000 })
+	c.create("acme", east)
+	for i := range 60 {
+		c.create(fmt.Sprint("shop-", i), east) // These take its place in the cache.
+	}
+	leader, _ := c.leaderOf(east, "acme")
+	leader.machine.Slowness = time.Hour
+	equal(c, "the writes served", c.servedOrShed([]*pb.Response{c.doAt(leader, put("acme", "k", "1", ""))}), 0)
 }

@@ -101,6 +101,7 @@ func (a *attempt) ask(q *mirrorpb.FarWrite) {
 	mr, p := a.to.mirror, a.to
 	expiry := min(a.Deadline, a.answerBy().Add(-commitAllowance))
 	q.Actor, q.Epoch, q.Life, q.Expiry = a.Actor, a.Epoch, p.clock.Life, int64(p.clock.AtLeast(expiry))
+	ample := expiry.Sub(mr.m.Now()) >= commitAllowance
 	until := func() machine.Instant {
 		if p.clock.Life != q.Life {
 			return expiry.Add(commitAllowance) // The process that answers the probes now never had the write.
@@ -116,7 +117,8 @@ func (a *attempt) ask(q *mirrorpb.FarWrite) {
 			p.attempts--
 			mr.Forward(a.shard, a.FarWrite, a.done) // the peer shard has handed over meanwhile
 		default:
-			a.end(FarOutcome{Response: answer.Response, Queued: answer.Queued})
+			// The receiver cannot tell why an attempt came late. One that left in good time has queued on its way.
+			a.end(FarOutcome{Response: answer.Response, Queued: answer.Queued || ample && mr.m.Now() >= expiry})
 		}
 	})
 }

@@ -189,9 +189,10 @@ func (r *Router) expire(j *job) {
 // whyLate returns the answer to a job whose time has run out. A write that has spent some of it in a queue was stopped
 // by load, even if it then also met a change of leader, or its last attempt expired on the link: without the queue it
 // would have had time for that. An owner that has really fallen silent is refused for that by forward, before time runs out.
+// A write with no fallback has met no obstacle, so it can only have been waiting for this node's loop or workers.
 func (j *job) whyLate() *pb.Response {
 	switch last := j.fallback.GetError().GetCode(); {
-	case j.queued && j.isWrite() && (j.fallback == nil || last == pb.Code_CODE_UNAVAILABLE || last == pb.Code_CODE_OWNER_UNREACHABLE):
+	case j.isWrite() && (j.fallback == nil || j.queued && (last == pb.Code_CODE_UNAVAILABLE || last == pb.Code_CODE_OWNER_UNREACHABLE)):
 		return errShed().Response()
 	case j.fallback != nil:
 		return j.fallback
