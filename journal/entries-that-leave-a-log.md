@@ -94,8 +94,13 @@ and the checker did not yet know such items. A seed takes another course wheneve
 With the search for proposals, 150 more seeds passed (`make simulate FROM=1034000000 SEEDS=150`), both before and after an erased replica's writes were filed.
 So did 200 runs of `TestRandomLostEntries`, which now allows only the loss of the value that was hit, and not of its whole entry. We did not repeat the cases on real processes.
 
+A sweep of 12,000 seeds at `775779b` then had 45 in which an item was filed although no disks were lost, which the checker forbade. About half had no damage. A leader had proposed a write that was never committed,
+and the group had then restarted without proof that its disks were current. Every node sees exactly the same if the write was acknowledged and a follower is back on an old disk, so no system that
+keeps the one can leave out the other. The checker now allows such an item, but only for a call that may have been applied, and only if a possible loss names the tenant. All 45 meet that.
+
 ## What is left
 
+- After a restart that lists a possible loss, a deposed leader's uncommitted writes are filed too. If an ordinary election came between them and that restart, the group could know that they were never acknowledged. It does not keep track of that.
 - A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.
 - Later writes are in the ledger and not in force. Moves, changes of quota and discards among them are not filed. Those are operators' orders, and the loss window covers them.

@@ -42,6 +42,18 @@ func (t *tenant) lossListed(region pb.Region) bool {
 	})
 }
 
+// mayBeFiledAsRequest reports whether a call may be in the ledger with an unknown outcome. A loss of disks can put any there.
+// Without one, it takes a call that may have been applied, and a possible loss that names the tenant:
+//
+//  1. a proposes a write, and the region loses power before b or c has it.
+//  2. b and c go on, and cannot prove their disks current, so they list a possible loss.
+//  3. a returns with the write in its log.
+//
+// All three see exactly the same if b had the write, it was acknowledged, and b's disk is an old one. So they must file it.
+func (t *tenant) mayBeFiledAsRequest(call *Call) bool {
+	return t.disksLostSince(call.Start) || !call.NotApplied() && (t.lossListed(pb.East) || t.lossListed(pb.West))
+}
+
 // oldDisksOwnUp reports whether disks were rolled back after that time, and the tenant's shard admits a possible loss.
 func (t *tenant) oldDisksOwnUp(at time.Duration) bool {
 	return t.during(OldDisks, at, forever) != nil && (t.lossListed(pb.East) || t.lossListed(pb.West))

@@ -58,6 +58,9 @@ func TestAllowed(t *testing.T) {
 			s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
 			s.fault(LostDisks, "west")
 		},
+		"an unanswered request that a restart could not tell from a lost write": func(s *story) {
+			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
+		},
 		"a creation of unknown outcome after a loss of disks": func(s *story) {
 			s.filesCreation()
 			s.fault(LostDisks, "east")
@@ -208,6 +211,18 @@ var violations = []struct {
 		s.ledgerSays(discarded)
 	}},
 	{ruleLedger, "an outcome is unknown for no reason", func(s *story) { s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN) }},
+	{ruleLedger, "an unanswered request is filed, and no loss is listed", func(s *story) {
+		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
+		s.inBoth(func(e *ending) { e.losses = nil })
+	}},
+	{ruleLedger, "an unanswered request is filed, and the loss does not name its tenant", func(s *story) {
+		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
+		s.inBoth(func(e *ending) { e.losses[0].Tenants = nil })
+	}},
+	{ruleLedger, "a request that was surely refused is filed, though no disks were lost", func(s *story) {
+		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
+		s.listsLoss(&pb.LossWindow{Log: "west.0"})
+	}},
 	{ruleLedger, "a creation's outcome is unknown for no reason", (*story).filesCreation},
 	{ruleResolution, "a request is discarded unasked", func(s *story) {
 		s.filesRequest("5", discarded)

@@ -23,8 +23,8 @@ func (t *tenant) checkCreation() {
 func (t *tenant) checkStrandedCreation(item *pb.StrandedWrite) {
 	creates := func(call *Call) bool {
 		possible := !call.NotApplied()
-		if item.OutcomeUnknown { // It may have been refused, but only a loss of disks files it.
-			possible = t.disksLostSince(call.Start)
+		if item.OutcomeUnknown {
+			possible = t.mayBeFiledAsRequest(call)
 		}
 		return call.Request.GetCreateTenant().GetHome() == item.Home && possible
 	}

@@ -99,8 +99,8 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
 			continue
 		}
-		if !t.disksLostSince(byContent[content][i].attempts[0].Start) {
-			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost since it was sent", item)
+		if !slices.ContainsFunc(byContent[content][i].attempts, t.mayBeFiledAsRequest) {
+			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost and no listed loss can have taken it", item)
 		}
 		discardedAlike := func(other *pb.StrandedWrite) bool { return mayShareKey(item, other) && t.mayBeDiscarded(other) }
 		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !slices.ContainsFunc(slices.Concat(t.requests, t.ledger), discardedAlike) {

@@ -151,6 +151,13 @@ func (s *story) filesRequest(value string, state pb.StrandedState) {
 	})
 }
 
+// filesUnansweredRequest is filesRequest for a write whose client was told no outcome, and lists a possible loss.
+func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
+	s.commit(pb.West, "k5", put("c", "5"), unknown())
+	s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
+	s.listsLoss(window)
+}
+
 // losesDeleteAndMakesOne has West acknowledge a delete and lose it with its disks. The log has a delete that no answer names.
 func (s *story) losesDeleteAndMakesOne() {
 	token := s.commit(pb.West, "k5", put("b", ""), acknowledged(2, 6)).Response.GetCommit().Token
