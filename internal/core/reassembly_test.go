@@ -554,3 +554,24 @@ func TestASnapshotLeavesAReplicaItsRemainsOfALostRecord(t *testing.T) {
 	c.checkpoint()
 	c.spoilText(behind, scrambled("a")[30:])
 }
+
+// The write has not crossed the link, and has left the Raft log. Its document is intact in three stores, where nothing locates it.
+func TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putEach("x")
+	c.pushOutOfTheRaftLog()
+	sound := c.disks(east)
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(name string, data []byte) {
+			if strings.HasPrefix(name, "MANIFEST") {
+				data[5] ^= 1
+			}
+		})
+	}
+	c.start(east)
+	c.heal()
+	c.keepsAll(sound)
+	c.readsEverywhere(west, "x", scrambled("new x"))
+}

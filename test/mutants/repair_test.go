@@ -98,6 +98,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/replica", "TestACheckpointPutsItsSummaryInTheLog"},
 	},
 	{
+		"repair: give way while no index locates an unsent write",
+		[]edit{{"replica/reassemble.go", "!r.unsent.Complete()", "false"}},
+		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach"},
+	},
+	{
 		"repair: reassemble a shard while its disks only refuse reads",
 		[]edit{{"engine/damage.go", "return !refused(d.Cause)", "return true"}},
 		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsForThem"},

@@ -39,8 +39,26 @@ type seeding struct {
 // CanReseed implements replica.Config.CanReseed. A twin greets every replica while the shard has no leader, and answers the
 // greetings of a leader that is damaged.
 func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
-	k, own := mr.copies[uint32(id)], ownership.NewAccount(mr.region)
-	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own.UnmarshalVT(summary) == nil && k.seeder.CanReseed(own)
+	k, own := mr.copies[uint32(id)], mr.summarized(summary)
+	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own != nil && k.seeder.CanReseed(own)
+}
+
+// Unsent implements replica.Config.Unsent.
+func (mr *Mirror) Unsent(id replica.GroupID, summaries [][]byte) replica.Checklist {
+	var own []*ownership.Account
+	for _, summary := range summaries {
+		own = append(own, mr.summarized(summary))
+	}
+	return shard.Unsent(id, mr.copies[uint32(id)].seeder, own)
+}
+
+// summarized decodes a shard's summary, or returns nil. A replica that has never made a checkpoint has an empty one.
+func (mr *Mirror) summarized(summary []byte) *ownership.Account {
+	a := ownership.NewAccount(mr.region)
+	if a.UnmarshalVT(summary) != nil {
+		return nil
+	}
+	return a
 }
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.

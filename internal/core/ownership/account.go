@@ -59,12 +59,18 @@ func (a *Account) unfit() bool { return a.Hollow || a.Damaged || a.halfUndone() 
 // CanReseed reports whether the shard could replace its twin, and lose nothing that the twin's logs cannot hand over.
 func (a *Account) CanReseed(twin *Account) bool { return !a.unfit() && !twin.trimmedPast(a) }
 
-// Summary returns as little of the account as CanReseed needs of a twin's: the last entry that each log has trimmed.
+// Summary returns as little of the account as names each log's entries, from the last that it has trimmed to its end.
 func (a *Account) Summary() *Account {
-	trimmed := func(l *Log) *Log {
-		return &Log{Trimmed: l.Trimmed, End: l.Trimmed, Spans: []*Span{{First: l.Trimmed, Incarnation: l.SpanAt(l.Trimmed).Incarnation}}}
+	summary := func(l *Log) *Log {
+		s := &Log{Trimmed: l.Trimmed, End: l.End}
+		for _, span := range l.Spans {
+			if span.First >= l.SpanAt(l.Trimmed).First {
+				s.Spans = append(s.Spans, &Span{First: span.First, Incarnation: span.Incarnation})
+			}
+		}
+		return s
 	}
-	return &Account{Outbox: trimmed(a.Outbox), Inbox: trimmed(a.Inbox)}
+	return &Account{Region: a.Region, Outbox: summary(a.Outbox), Inbox: summary(a.Inbox)}
 }
 
 // SalvagedBy reports whether the ruler has every entry that this shard still holds, in a log or filed

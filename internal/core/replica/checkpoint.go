@@ -58,6 +58,7 @@ func (g *Group) settle(settled func()) {
 			g.occupy(g.host.m.Compute, func() error { return g.state.Settle(b) }, func(err error) {
 				if !g.erasing && g.survives(err, "settling") {
 					b.Commit()
+					g.summarize()
 					settled()
 				}
 			})

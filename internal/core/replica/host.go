@@ -38,6 +38,8 @@ type Config struct {
 	RemoteReplicas func(shard uint32) []machine.Peer
 	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.
 	CanReseed func(_ GroupID, summary []byte) bool
+	// Unsent must be set with CanReseed, and follows that. It lists what replicas with these summaries had, and the other region lacks.
+	Unsent func(_ GroupID, summaries [][]byte) Checklist
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.

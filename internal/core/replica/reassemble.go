@@ -33,12 +33,15 @@ import (
 // and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is committed, it
 // is any other replica that must.
 //
-// This drops the bytes that no replica can read, so it never begins while a disk might yet return them.
+// This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it unless the
+// other region is known to have every entry that any replica has trimmed, and the copy has all the later ones that it lacks.
 
 const (
 	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
 	stuckAfter = 20 * second
-	pieceBytes = 512 << 10
+	// copyAgainAfter follows a copy of all the keys that was in vain.
+	copyAgainAfter = 60 * second
+	pieceBytes     = 512 << 10
 	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may have documents that are nowhere else.
 	unindexedFolder = "copies/unindexed"
 )
@@ -91,9 +94,27 @@ func (h *Holes) encode() []byte {
 	return b
 }
 
-// SetSummary is for StateMachine.Applied. It takes a few bytes by which Config.CanReseed judges what the keys hold that is nowhere else.
-// Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
-func (g *Group) SetSummary(summary []byte) { g.applied.Summary = summary }
+// Summarizer is a state machine that can say in a few bytes what its keys hold. Config.CanReseed and Config.Unsent judge by
+// those. Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
+type Summarizer interface {
+	// Summary runs on the loop, after Settle. If it returns nil, the last one stands.
+	Summary() []byte
+}
+
+// Checklist is shown the keys of a reassembled copy, and says whether they include all that must be handed over.
+type Checklist interface {
+	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
+	See(key, value []byte)
+	Complete() bool
+}
+
+func (g *Group) summarize() {
+	if s, can := g.state.(Summarizer); can {
+		if summary := s.Summary(); summary != nil {
+			g.applied.Summary = summary
+		}
+	}
+}
 
 func (g *Group) logSummary() {
 	if !bytes.Equal(g.applied.Summary, g.log.state.GetSummary()) {
@@ -133,6 +154,7 @@ type reassembly struct {
 	// overruns are pairs from beyond a stretch, which wait for their place in the order.
 	overruns map[string][]byte
 	holes    Holes
+	unsent   Checklist
 }
 
 // donor is a replica, with its last checkpoint if it can tell which that is.
@@ -164,7 +186,7 @@ func (round *repairRound) allStuck() bool {
 		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
 	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
-	return g.reassembly == nil && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
+	return g.reassembly == nil && h.now >= g.repair.reassembleAt && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
 		!slices.ContainsFunc(g.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
 }
 
@@ -216,6 +238,14 @@ func (g *Group) reassembleFrom(donors []donor) {
 	}
 	r.applied.Summary = base.summary()
 	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
+	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last entries.
+	summaries := [][]byte{base.summary()}
+	for _, d := range donors[1:] {
+		if !followed(base) && !d.Abandoned {
+			summaries = append(summaries, d.summary())
+		}
+	}
+	r.unsent = g.host.config.Unsent(g.id, summaries)
 	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
 	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
 	g.reassembly = r
@@ -235,7 +265,9 @@ func (r *reassembly) next(err error) {
 	}
 	if len(r.todo) == 0 {
 		h.offLoop(func() error {
-			r.catchUp(g.id.holesKey())
+			if r.catchUp(g.id.holesKey()); !r.unsent.Complete() {
+				return errUnsentOutOfReach
+			}
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
 			return r.builder.Finish()
 		}, r.mark)
@@ -261,7 +293,10 @@ func (r *reassembly) stillWanted() bool {
 	return g.lead != nil && g.term() == r.applied.Marker.Term && g.held != nil && !g.spoiled && !g.erasing && !g.installing
 }
 
-var errDonorChanged = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
+var (
+	errDonorChanged     = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
+	errUnsentOutOfReach = errors.New("no index locates some writes that the other region lacks, so the shard keeps all that it has")
+)
 
 // take copies a piece, and notes what is left of its stretch. It blocks.
 func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
@@ -272,7 +307,7 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
 		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, s.End) < 0 {
 			r.catchUp(key)
-			r.builder.Set(key, value)
+			r.set(key, value)
 		} else {
 			r.overruns[string(key)] = value
 		}
@@ -281,6 +316,9 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
 	}
 	if hole := (engine.Range{Start: piece.HoleStart, End: piece.Next}); len(hole.Start) > 0 {
+		if bytes.Equal(hole.End, after(hole.Start)) {
+			r.unsent.See(hole.Start, nil)
+		}
 		if s.donor == 0 {
 			r.holes.Ranges = append(r.holes.Ranges, hole)
 		}
@@ -291,13 +329,18 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 	return r.builder.Pause()
 }
 
+func (r *reassembly) set(key, value []byte) {
+	r.builder.Set(key, value)
+	r.unsent.See(key, value)
+}
+
 // catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is a hole.
 func (r *reassembly) catchUp(key []byte) {
 	if len(r.overruns) > 0 {
 		delete(r.overruns, string(key))
 		for _, early := range slices.Sorted(maps.Keys(r.overruns)) {
 			if early < string(key) {
-				r.builder.Set([]byte(early), r.overruns[early])
+				r.set([]byte(early), r.overruns[early])
 				r.holes.Ranges = append(r.holes.Ranges, engine.Range{Start: []byte(early), End: after([]byte(early))})
 				delete(r.overruns, early)
 			}
@@ -331,7 +374,9 @@ func (r *reassembly) mark(err error) {
 func (r *reassembly) abort(cause error) {
 	g := r.group
 	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
-	g.reassembly = nil
+	if g.reassembly = nil; errors.Is(cause, errUnsentOutOfReach) {
+		g.repair.reassembleAt = g.host.now + copyAgainAfter
+	}
 	g.host.discard(r.builder)
 }
 

@@ -60,6 +60,8 @@ type repair struct {
 	at, pause  ticks  // of the next round
 	stuckSince ticks
 	searchAt   ticks // when the logs are next searched for values that are known to be lost
+
+	reassembleAt ticks // at the earliest
 }
 
 type lostValue struct {

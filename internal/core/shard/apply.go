@@ -89,9 +89,6 @@ func (s *Shard) Applied(b keyspace.Batch) {
 	c := s.work.finished
 	s.work.finished, s.logged = nil, s.logged+c.logged
 	s.adoptState(c.restated)
-	if a := s.Account(); c.restated && c.holes == nil && !a.Damaged { // a reassembled state may not know what it has trimmed
-		s.group.SetSummary(codec.Encode(a.Summary()))
-	}
 	for _, t := range c.drafts {
 		t.ahead.Store(t.draft)
 	}

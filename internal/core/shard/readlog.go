@@ -13,6 +13,9 @@ func (r *reading) entries(origin pb.Region, first, last uint64, items, size int)
 	}
 	next, room := first, page{items, size}
 	r.runs(r.log(origin), first, func(in run) bool {
+		if r.view.Damaged && len(entries) == 0 && !in.holds(next) {
+			return true // In a reassembled log, a longer run from another replica may follow.
+		}
 		for _, raw := range in.from(next) {
 			if next > last || !room.take(len(raw)) {
 				return false

@@ -214,7 +214,7 @@ type Applied struct {
 	Marker *Position `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The last entries of the latest terms before this one, oldest first. See rescue.go.
 	TermEnds []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
-	// What the state machine must be able to tell even if its keys cannot be read. See Group.SetSummary.
+	// What the state machine must be able to tell even if its keys cannot be read. See Summarizer.
 	Summary       []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Summary implements replica.Summarizer. A reassembled state may not know how far its logs went, so it leaves the last one in force.
+func (s *Shard) Summary() []byte {
+	if s.state.Replay != nil || s.Account().Damaged {
+		return nil
+	}
+	return codec.Encode(s.Account().Summary())
+}
+
+type offsetRange struct{ first, last uint64 }
+
+// unsentEntries looks through a reassembled copy for the entries that the other region lacks, and for the dictionaries that those need.
+type unsentEntries struct {
+	keys
+	// missing has, for each log, the offsets that are yet to be seen.
+	missing      map[table]*offsetRange
+	dictionaries map[packing.ID]bool
+	unreadable   bool
+}
+
+// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The accounts are their summaries.
+func Unsent(id replica.GroupID, peer *ownership.Account, summaries []*ownership.Account) replica.Checklist {
+	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[packing.ID]bool{}}
+	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
+		for _, a := range summaries {
+			first, last := a.Log(origin).Common(peer.Log(origin))+1, a.Log(origin).End
+			if m := u.missing[t]; first <= last && m == nil {
+				u.missing[t] = &offsetRange{first, last}
+			} else if first <= last {
+				m.first, m.last = min(m.first, first), max(m.last, last)
+			}
+		}
+	}
+	return u
+}
+
+// See counts a value that is damaged on every replica as seen. Waiting would not bring it back, and the salvage makes up for it.
+func (u *unsentEntries) See(key, value []byte) {
+	portable := u.portable(key)
+	if table(portable[0]) == tableDictionaries {
+		u.dictionaries[packing.ID(binary.BigEndian.Uint32(portable[1:]))] = true
+	}
+	m := u.missing[table(portable[0])]
+	if m == nil || offsetOf(key) < m.first {
+		return
+	}
+	items := parseRun(offsetOf(key), value).from(m.first)
+	if value != nil && items == nil {
+		return
+	}
+	for _, raw := range items {
+		for _, op := range looseEntry(raw).Ops {
+			id := packing.Needs(op.Value)
+			u.unreadable = u.unreadable || id != 0 && !u.dictionaries[id]
+		}
+	}
+	if m.first = offsetOf(key) + 1; m.first > m.last {
+		delete(u.missing, table(portable[0]))
+	}
+}
+
+func (u *unsentEntries) Complete() bool { return len(u.missing) == 0 && !u.unreadable }
