@@ -126,12 +126,17 @@ func TestWritesBehindAConditionOnALostValueReachTheLedger(t *testing.T) {
 }
 
 // Each replica has lost both copies of another page of its index. Small documents lie in those pages, as do the runs that have them.
+// A page of older records is lost on all three, so no merge can make the shard whole.
 func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
 	const writes = 1500
 	document := func(i int) string { return scrambled(fmt.Sprint(i))[:8] + `"` }
 	for turn := range 3 {
 		t.Run(fmt.Sprint(turn), func(t *testing.T) {
 			c := stocked(t)
+			for i := range writes {
+				c.must(east, put("acme", fmt.Sprint("f", i), document(writes+i), ""))
+			}
+			c.checkpoint()
 			c.cut()
 			for i := range writes {
 				c.must(east, put("acme", fmt.Sprint("k", i), document(i), ""))
@@ -141,11 +146,12 @@ func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
 			c.kill(east)
 			for i, n := range c.nodes[east] {
 				c.spoilText(n, document((i+turn)%3*(writes-1)/2))
+				c.spoilText(n, document(writes+500))
 			}
 			c.start(east)
 			c.Run(time.Minute)
 			c.healsItself()
-			crossed := c.tenant(west, "acme").Records - uint64(len(stock)) - 1
+			crossed := c.tenant(west, "acme").Records - uint64(len(stock)) - 1 - writes
 			equal(c, "the number of writes that crossed or are stranded", crossed+c.status(west).StrandedOpen, writes+1)
 		})
 	}
@@ -306,7 +312,7 @@ func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionThatWasLongAway(t *testi
 			c.start(west)
 			c.keepsAll(sound)
 			c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "gone", ""))
-			c.readsEverywhere(west, "k150", `"small 150."`)
+			c.readsEverywhere(west, "k150", smallDocument(150))
 			c.must(west, get("newco", "k", ""))
 		})
 	}
@@ -323,9 +329,7 @@ func survivorOfALongAbsence(t *testing.T) *cluster {
 	c.must(east, put("acme", "gone", "", ""))
 	c.must(east, creation("newco", east))
 	c.must(east, put("newco", "k", "1", ""))
-	for i := range 1500 {
-		c.must(east, put("acme", fmt.Sprint("k", i), fmt.Sprintf(`"small %d."`, i), ""))
-	}
+	c.putSmall(0, smallWrites)
 	for i := range 200 {
 		c.must(east, put("acme", fmt.Sprint("c", i), noise(i, 1000), ""))
 		c.Run(20 * time.Millisecond)

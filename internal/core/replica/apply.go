@@ -79,7 +79,7 @@ func (g *Group) applySoon() {
 // nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
 // log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
 func (g *Group) nextJob() *applyJob {
-	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled {
+	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled || g.stopAt != 0 && g.applied.Index >= g.stopAt {
 		return nil
 	}
 	if g.awaitsMemory() {
@@ -93,6 +93,9 @@ func (g *Group) nextJob() *applyJob {
 		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
 			job.offered = append(job.offered, request.Entries[i:]...)
 		}
+	}
+	if g.stopAt != 0 {
+		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > g.stopAt })
 	}
 	g.busySince = g.host.now
 	return job
@@ -192,6 +195,7 @@ func (j *applyJob) finish() {
 	}
 	g.sortKeys()
 	g.finishTurn()
+	g.checkpointIfAdvanced()
 	g.host.saveLargest()
 }
 

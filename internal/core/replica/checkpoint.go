@@ -78,6 +78,7 @@ func (g *Group) seal() {
 		g.logSummary()
 		b := g.keys.Batch()
 		b.Set(g.id.appliedKey(), codec.Encode(g.applied))
+		b.Set(g.id.spareAppliedKey(), codec.Encode(g.applied))
 		b.Commit()
 		g.keys.Seal()
 		g.sealed = checkpoint{g.applied, g.host.now}

@@ -103,7 +103,8 @@ func (g *Group) replaceKeys(with *segments.Builder, applied *replicapb.Applied) 
 	g.whenIdle(func() {
 		g.occupy(g.host.m.Go, func() error { return g.keys.Replace(with) }, func(err error) {
 			g.host.must(err, "replacing a replica's keys")
-			g.installing, g.log.head.Abandoned, g.holding, g.reassembly = false, false, holding{spoiled: true, shown: g.shown}, nil
+			g.installing, g.log.head.Abandoned, g.holding = false, false, holding{spoiled: true, shown: g.shown}
+			g.merge, g.reassembly, g.repair.indexDamaged = nil, nil, false
 			g.applied, g.sealed.applied, g.saved = applied, applied, applied.Index
 			g.log.saveHead()
 			g.host.syncer.request()

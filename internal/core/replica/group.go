@@ -56,6 +56,7 @@ type Group struct {
 
 	lostValues    atomic.Pointer[map[string]lostValue] // repair.lost, for readers
 	troubledSince ticks
+	merge         *merge
 	reassembly    *reassembly
 	holes         *Holes // as of the last Load
 

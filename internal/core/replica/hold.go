@@ -28,6 +28,8 @@ type holding struct {
 	stateless bool
 	// shown is the most that it had applied. It is not ready before it is there again, so that no read goes back in time.
 	shown uint64
+	// stopAt, unless zero, is an index at which it is to make a checkpoint before it goes on. See merge.go.
+	stopAt uint64
 }
 
 func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
@@ -47,14 +49,14 @@ func (g *Group) hold(cause error) {
 		return
 	}
 	g.logger().Error("the replica applies nothing until it is repaired", "error", cause)
-	g.held, g.spoiled = cause, true
+	g.held, g.spoiled, g.stopAt = cause, true, 0
 	g.repair.at, g.repair.pause = 0, 0
 	g.publish()
 }
 
 // serving reports whether damage leaves the replica fit to answer and to lead.
 func (g *Group) serving() bool {
-	return g.held == nil && !g.spoiled && g.applied.Index >= g.shown && g.applied.Marker == nil
+	return g.held == nil && !g.spoiled && g.applied.Index >= g.shown && g.applied.Marker == nil && g.stopAt == 0
 }
 
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.
@@ -146,6 +148,7 @@ func (g *Group) loaded(err error) {
 		g.startRaft() // as one that is held
 	}
 	g.spoiled, g.rewinding = false, false
+	g.checkpointIfAdvanced()
 	g.publish()
 }
 

@@ -42,6 +42,8 @@ type Config struct {
 	Unsent func(_ GroupID, summaries [][]byte) Checklist
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys keyspace.Reader, key []byte, size int) iter.Seq[[]byte]
+	// Splice, if set, returns a shard's value without what another replica has put under the key before it, which may be nil. See merge.go.
+	Splice func(id GroupID, previous, key, value []byte) []byte
 	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.
 	// It returns nil for each that it cannot. See rebuild.go.
 	Rebuild func(id GroupID, keys keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte

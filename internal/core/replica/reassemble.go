@@ -18,7 +18,7 @@ import (
 )
 
 // Repair needs a sound copy of a value, or a replica that can send a snapshot. A group may have neither: the value is lost
-// on all three and was needed by an acknowledged write, or every index is damaged somewhere, or the sound replicas were erased.
+// on all three and was needed by an acknowledged write, or the indexes are damaged and cannot be merged (merge.go), or the sound replicas were erased.
 // Whatever the cause, every member is then stuck, and the other region is the only place that has a whole state.
 //
 // That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
@@ -138,7 +138,7 @@ func (g *Group) noteTrouble() {
 // stuck reports whether the replica has long been in trouble, and has no damage that may pass.
 func (g *Group) stuck() bool {
 	mayPass := func(d *engine.Damage) bool { return !d.Lasting() }
-	return g.troubledSince != 0 && g.host.now-g.troubledSince > stuckAfter && g.compared && !g.spoiled && !g.installing &&
+	return g.troubledSince != 0 && g.host.now-g.troubledSince > stuckAfter && g.compared && !g.spoiled && !g.installing && !g.merging() &&
 		!slices.ContainsFunc(g.keys.Damage(), mayPass)
 }
 
@@ -269,22 +269,30 @@ func (r *reassembly) next(err error) {
 				return errUnsentOutOfReach
 			}
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
+			r.builder.Set(g.id.spareAppliedKey(), codec.Encode(r.applied))
 			return r.builder.Finish()
 		}, r.mark)
 		return
 	}
 	s := r.todo[len(r.todo)-1]
 	r.todo = r.todo[:len(r.todo)-1]
-	request := &replicapb.RepairRequest{Group: uint32(g.id), Piece: &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}}
-	take := func(reply *replicapb.RepairReply) {
+	g.askForPiece(r.donors[s.donor].node, &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}, func(reply *replicapb.RepairReply) {
+		h.offLoop(func() error { return r.take(s, reply) }, r.next)
+	})
+}
+
+// askForPiece asks any replica, this one included. The reply is nil if none came.
+func (g *Group) askForPiece(node string, piece *replicapb.PieceRequest, take func(*replicapb.RepairReply)) {
+	h := g.host
+	answered := func(reply *replicapb.RepairReply) {
 		if !h.closed {
-			h.offLoop(func() error { return r.take(s, reply) }, r.next)
+			take(reply)
 		}
 	}
-	if node := r.donors[s.donor].node; node == h.name {
-		g.answerPiece(request.Piece, take)
+	if node == h.name {
+		g.answerPiece(piece, answered)
 	} else {
-		h.repairs.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), take)
+		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(g.id), Piece: piece}, h.m.Now().Add(repairWait), answered)
 	}
 }
 

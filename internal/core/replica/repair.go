@@ -27,8 +27,9 @@ import (
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
 //
 // A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
-// write that needs it is refused, or if it is in the log already, made void (void.go). A group in which no
-// replica can go on at all is put together from what each can read, and re-seeded by the other region (reassemble.go).
+// write that needs it is refused, or if it is in the log already, made void (void.go). Replicas whose indexes are all damaged
+// merge their checkpoints (merge.go). A group in which no replica can go on at all is put together from what each can read, and
+// re-seeded by the other region (reassemble.go).
 
 const (
 	// A request names so many values at most, and stops at so many bytes of them.
@@ -61,7 +62,8 @@ type repair struct {
 	stuckSince ticks
 	searchAt   ticks // when the logs are next searched for values that are known to be lost
 
-	reassembleAt ticks // at the earliest
+	tried        map[string]ticks // see mayTry
+	reassembleAt ticks            // at the earliest
 }
 
 type lostValue struct {
@@ -372,6 +374,8 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		g.hold(left[0])
 	} else if r.source == "" && g.hasWholeLog() {
 		g.startOver()
+	} else if r.source == "" && round.mergeOrAdvance() {
+		return
 	} else if r.source == "" && round.allStuck() {
 		round.reassemble(left)
 	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
@@ -424,6 +428,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 		g.promise(position{request.VoidTerm, request.VoidIndex})
 		reply.Voidable, reply.Life = request.Voidable, h.m.Self().Life
 	}
+	troubled := g.troubledSince != 0
 	h.offLoop(func() error {
 		for _, w := range request.Values {
 			value := g.recall(w.Key, checksumOf(w))
@@ -432,7 +437,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 			}
 			reply.Values = append(reply.Values, value)
 		}
-		if reply.Stuck {
+		if troubled {
 			reply.Saved = savedIn(g.id, g.savedKeys())
 		}
 		known := g.keys.Damage()

@@ -23,6 +23,9 @@ func (id GroupID) prefixEnd() []byte { return id.key('s' + 1) }
 // of the store is a whole copy, to be replaced or dropped in one step.
 func (id GroupID) appliedKey() []byte { return id.key('a') }
 
+// spareAppliedKey has the same, at the other end of the index. So a checkpoint that has lost its first page can still be merged (merge.go).
+func (id GroupID) spareAppliedKey() []byte { return id.key('z') }
+
 func (id GroupID) space() engine.SpaceID { return engine.SpaceID(id) }
 
 func (id GroupID) key(kind byte) []byte { return []byte{byte(id >> 8), byte(id), kind} }

@@ -41,6 +41,11 @@ func appliedStates(e *segments.Store) (states map[GroupID]*replicapb.Applied, da
 
 func readApplied(id GroupID, from segments.Reader) (*replicapb.Applied, error) {
 	value, err := from.Get(id.appliedKey(), nil)
+	if isDamage(err) {
+		if spare, _ := from.Get(id.spareAppliedKey(), nil); spare != nil {
+			value, err = spare, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

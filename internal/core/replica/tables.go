@@ -48,6 +48,7 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		}
 	}
 	if chunk.Last {
+		in.builder.Set(id.spareAppliedKey(), codec.Encode(in.offer.Applied))
 		return in.builder.Finish()
 	}
 	return in.builder.Pause()

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/keyspace"
+	"tidewell.dev/homeport/internal/core/replica"
 )
 
 // The logs and the undo are series: items numbered by offset, added at one end and dropped at the other.
@@ -60,6 +61,19 @@ func (r run) from(offset uint64) [][]byte {
 		return nil
 	}
 	return r.items[offset-r.first:]
+}
+
+// Splice is replica.Config.Splice. Replicas cut a series into different runs, so one replica's run may begin with items that are in another's run before it.
+func Splice(id replica.GroupID, previous, key, value []byte) []byte {
+	k := keys{prefix: id.Prefix()}
+	if len(previous) != len(key) || !isRun(k.portable(key)) || !bytes.HasPrefix(previous, key[:len(k.prefix)+1]) {
+		return value
+	}
+	in, spliced := parseRun(offsetOf(key), value), []byte(nil)
+	for _, item := range in.from(max(in.first, offsetOf(previous)+1)) {
+		spliced = append(binary.AppendUvarint(spliced, uint64(len(item))), item...)
+	}
+	return spliced
 }
 
 // runs visits a series' runs from the one that would hold an offset, until visit returns false.

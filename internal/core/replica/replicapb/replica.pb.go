@@ -1912,7 +1912,7 @@ type RepairReply struct {
 	Held     bool        `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
 	// The sender expects no repair. See reassemble.go.
 	Stuck bool `protobuf:"varint,9,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	// Its last checkpoint, if it is stuck or was asked for a piece, and can read which that is.
+	// Its last checkpoint, if it is in trouble or was asked for a piece, and can read which that is.
 	Saved     *Applied `protobuf:"bytes,10,opt,name=saved,proto3" json:"saved,omitempty"`
 	Abandoned bool     `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	Piece     *Piece   `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`

@@ -1,0 +1,101 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// In these stories each replica in East has lost both copies of another page of its index, and the shard mends itself.
+
+const smallWrites = 1500
+
+// smallDocument fits in a page of the index, as do the runs of the log that have it.
+func smallDocument(i int) string { return scrambled(fmt.Sprint(i))[:8] + `"` }
+
+func (c *cluster) putSmall(from, to int) {
+	c.Helper()
+	for i := from; i < to; i++ {
+		c.must(east, put("acme", fmt.Sprint("k", i), smallDocument(i), ""))
+	}
+}
+
+// wantMerged demands that East mends itself before the link is back, and that both regions then have every small document, without a takeover or a stranded write.
+func (c *cluster) wantMerged(writes int) {
+	c.Helper()
+	c.Run(15 * time.Second)
+	c.eventually("no damage is left", c.undamaged)
+	c.heal()
+	c.converge()
+	for _, region := range []pb.Region{east, west} {
+		for i := range writes {
+			equal(c, "a record", string(c.must(region, get("acme", fmt.Sprint("k", i), "")).GetGet().Value), smallDocument(i))
+		}
+	}
+	equal(c, "the number of stranded writes", len(c.ledger(west)), 0)
+	equal(c, "the owner", c.tenant(west, "acme").Owner, east)
+}
+
+// The link is cut, so the lost pages have parts of the outbox too.
+func TestReplicasMergeIndexesThatAreDamagedInDifferentPages(t *testing.T) {
+	for turn := range 3 {
+		t.Run(fmt.Sprint(turn), func(t *testing.T) {
+			c := stocked(t)
+			c.cut()
+			c.putSmall(0, smallWrites)
+			c.checkpoint()
+			c.putEach("x")
+			c.kill(east)
+			for i, n := range c.nodes[east] {
+				c.spoilText(n, smallDocument((i+turn)%3*(smallWrites-1)/2))
+			}
+			c.start(east)
+			c.wantMerged(smallWrites)
+			c.readsEverywhere(west, "x", scrambled("new x"))
+		})
+	}
+}
+
+// West has been away for longer than the log's budget, so it could not re-seed East.
+func TestASurvivorMergesItsIndexesAndKeepsItsDeletesAndCreations(t *testing.T) {
+	c := survivorOfALongAbsence(t)
+	c.kill(east)
+	for i, n := range c.nodes[east] {
+		c.spoilText(n, smallDocument([]int{0, 749, 1498}[i]))
+	}
+	c.start(east)
+	c.start(west)
+	c.converge()
+	c.eventually("no damage is left", c.undamaged)
+	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "gone", ""))
+	c.must(west, get("newco", "k", ""))
+	equal(c, "the number of stranded writes", len(c.ledger(west)), 0)
+}
+
+// The replicas make their last checkpoints at three indexes. The first is the oldest, and the others have lost pages that have changed since.
+func TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putSmall(0, smallWrites)
+	c.checkpoint()
+	first, second := c.nodes[east][0], c.nodes[east][1]
+	first.kill()
+	c.Run(3 * time.Second)
+	c.putSmall(smallWrites, smallWrites+20)
+	c.must(east, put("acme", "a", "", ""))
+	c.checkpoint()
+	c.startNode(east, first, first.disk) // Its log catches up, and it makes no checkpoint.
+	c.Run(3 * time.Second)
+	second.kill()
+	c.Run(3 * time.Second)
+	c.putSmall(smallWrites+20, smallWrites+40)
+	c.kill(east)
+	c.spoilText(first, smallDocument(749))
+	c.spoilText(second, smallDocument(smallWrites+10))
+	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
+	c.start(east)
+	c.wantMerged(smallWrites + 40)
+	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "a", ""))
+}
