@@ -15,17 +15,36 @@ The remedy was for an operator to move the shard's files aside, which gave up ev
 |---|---|
 | Do by machine what the runbook did | It is a few lines, and destroys the unsent writes, which are nearly always intact |
 | Each replica sends its own outbox to the other region, and the group then starts empty | The ledger would merge the three for free. But it needs a shard that speaks to its peer outside Raft, and it misses the newest writes, which are only in the Raft log |
-| Merge the three stores exactly, and go on | It would need no other region. But checkpoints are at different indexes, and nothing says whether a page changed between two of them. A wrong guess is a wrong answer |
+| **Merge the three stores exactly, and go on** | It needs no other region. But checkpoints are at different indexes, and nothing says whether a page changed between two of them. So it is not always possible |
 | **Merge them inexactly, use the result only to hand over, and be re-seeded** | The surrender, the salvage and the re-seed already exist. An inexact state is harmless, since no client sees it |
 
-We built only the last. When every member has been stuck for 20 s, the leader copies one checkpoint and fills its holes from the others (`replica/reassemble.go`). The shard replays its log
+We built the last first, and later the exact merge, which is [tried before it](#the-exact-merge). When every member has been stuck for 20 s, the leader copies one checkpoint and fills its holes from the others (`replica/reassemble.go`). The shard replays its log
 on that copy and gives way (`shard/reassembled.go`). The test for "stuck" names no cause, so it also covers causes that we have not thought of. A directory has no writes to hand over,
 so its replicas erase themselves and it forms afresh.
 
-It never begins while a disk only refuses reads, while the other region has nothing, or while that region has damage that would stop a snapshot.
+It never begins while a disk only refuses reads, while the other region has nothing, or while that region has damage that would stop a snapshot. And the shard must know that it gives up
+no write. Each checkpoint puts a summary in the Raft log's head, with the first and the last entry of both logs, so that it is there when the store cannot be read. The other region must have every entry that any
+replica has trimmed, and the copy must have all the later ones that it lacks, with their dictionaries (`shard/unsent.go`). Otherwise the copy is dropped, and the shard stays as it was.
 
 Two more rules let a re-seed pass what is lost. A salvage makes up for a lost entry from the records that name it, or from the ledger. A snapshot sends a stand-in for a lost record, so
 that the receiver refuses it and does not say that it is missing. That removed the waits in which a lost entry held up a rejoin, and a lost record held up a shard's whole outbox.
+
+## The exact merge
+
+| Way to make it exact | Why not, or why |
+|---|---|
+| Stamp each page with the index at which it last changed | Replicas cut their keys into different pages, and a page that has changed since is of no use |
+| Fill a hole from a newer checkpoint, and replay the log without writing to it | A write reads what it replaces, for its condition, its undo and its tenant's size. It would read the future |
+| Roll an older page forward with the entries of the outbox and the inbox | It would work under any load, but needs a rule for each of a shard's fifteen tables, and each rule could give a wrong answer |
+| **Merge only checkpoints at the same index. A replica that is behind first applies its log up to the other's, and makes one there** | It is exact because replicas are deterministic, and it needs no leader. If an entry on the way needs a lost page, the replica is held as before |
+
+We built only the last (`replica/merge.go`). Two replicas are enough. One copies its own checkpoint until that cannot be read, and the other's from the last key on, and so on in turn. The others then take a snapshot from it, or
+do the same. A write pays nothing for it. A checkpoint writes one more key, and two more heads of the log with a sync. We did not time that.
+
+Two things were not obvious. A small shard has few pages, so the first, which has the checkpoint's index, is often one of those that are lost. With only that copy, each of the review's stories still stopped, so the last page
+now has another. And replicas cut the logs into different runs, so the first run after a change of donor is cut to begin where the one before it ended. Without that, a later rejoin left the regions with different records.
+
+In 60 random stories with one bad page on each replica, in a cut and with one replica sometimes behind, no write was lost, and only one still ended in a re-seed. `go test ./internal/core -run Merge` tells four such stories.
 
 ## What we got wrong
 
@@ -34,8 +53,8 @@ that the receiver refuses it and does not say that it is missing. That removed t
 - **The marker cannot be committed first.** Followers that need a snapshot take no entries, so the leader must have a state to send before the group can agree to use it.
 - **The first version could stop both regions.** With bad index pages on all six replicas, each region could give way to one that could not send a snapshot. A shard now says so when it greets.
 - **A shard that could not read its state gave way to a peer that lacked entries which it had trimmed,** and the re-seed destroyed their records. Our first mend handed those records over as puts,
-  which still lost the deletes and the creations of tenants. We then thought of guessing from the offsets that the records name, but a delete leaves no record. Now each checkpoint also writes the last
-  trimmed entry of both logs to the Raft log's head, about 40 bytes, and a shard gives way only to a peer that has those entries of all three replicas. The replay trims nothing more.
+  which still lost the deletes and the creations of tenants. We then thought of guessing from the offsets that the records name, but a delete leaves no record. The summary replaced the guess, and the replay now trims nothing.
+- **With both manifests lost on all three, the shard gave way and dropped the unsent writes that had left the Raft log,** although their documents were intact. It now stops instead.
 - **Filling a hole takes one key beyond it,** because replicas cut a log into different runs. At first that key hid all of the first replica's keys before it, which could be a whole outbox.
 - **The entry that stood for a lost one counted as stranded,** so its token pointed to a ledger that did not have it. The simulator's checker found that. The token now says `lost`.
 - **We blamed the simulator for seed 1022005054,** since at the end no disk had the record intact, and we began to soften its fault. But at the start of the last process the record had been in a
@@ -54,11 +73,13 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 
 ## What is left
 
-- **A shard still stops, and keeps all that it has, if the other region cannot re-seed it:** that region is empty or damaged likewise, or is known to lack entries which this one has trimmed.
-  That holds even if each page of the index is sound on two replicas. Stamping each page with the index at which it last changed would allow an exact merge in most such cases.
-- If the other region loses its disks between the surrender and the snapshot, each shard waits for the other.
-- An unsent write is lost if the part of the index that locates it is lost on all three replicas, and the Raft log has dropped it. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
-  The same holds for the documents that were packed with a dictionary which is lost in that way.
+- **A shard still stops, and keeps all that it has, if it cannot be merged and cannot safely give way.** A merge fails if some key is lost at every replica, even one value. It also fails if the checkpoints differ and each
+  older replica's lost page is needed by an entry between them, which is likely for a page that is written often. Replicas that all still serve under steady writes rarely have checkpoints at one index.
+- It stops for an unsent write that no index locates even if the Raft log still has that write, since the summary does not say how far back the log reaches. Reading the segments without their index would end most such stops.
+- If the other region loses its disks between the surrender and the snapshot, each shard waits for the other. The reassembled state is inexact, so it may not be served. If that region returns on older disks in those seconds,
+  the records that it has forgotten go to the ledger as puts, without the deletes and the creations.
+- The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
+- A write that is only in the Raft log is lost if its dictionary has not crossed the link, and is lost with the index on all three. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Only the listed loss says that it may be incomplete.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,31 @@ func TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge(t *testing.T) {
 	c.start(east)
 	c.wantMerged(smallWrites + 40)
 	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "a", ""))
+}
+
+// The second replica was away and then applied many writes at a time, so it has cut the outbox and the undo into longer runs than the first.
+// A rejoin goes back through all of them, and rewrites them.
+func TestAMergedShardCanUndoItsWrites(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	first, second := c.nodes[east][0], c.nodes[east][1]
+	second.kill()
+	c.Run(3 * time.Second)
+	c.putSmall(0, smallWrites)
+	c.startNode(east, second, second.disk)
+	c.checkpoint()
+	c.checkpoint()
+	c.kill(east)
+	c.spoilText(first, smallDocument(1100))
+	c.spoilText(second, smallDocument(900))
+	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
+	c.heal()
+	c.awaitOwner("acme", west)
+	c.start(east)
+	c.converge()
+	c.eventually("no damage is left", c.undamaged)
+	equal(c, "the number of stranded writes", c.status(west).StrandedOpen, smallWrites)
+	if slices.ContainsFunc(c.losses(east), func(l *pb.Loss) bool { return l.Cause == "reseed" }) {
+		t.Fatal("the shard was re-seeded")
+	}
 }

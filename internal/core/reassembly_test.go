@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -279,6 +280,18 @@ func TestTheNewestKeysAreHandedOverEvenIfTheirCheckpointCannotBeTold(t *testing.
 	}
 }
 
+// spoilManifests kills East's nodes, and damages both manifests of shard 0 on each.
+func (c *cluster) spoilManifests() {
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(name string, data []byte) {
+			if strings.HasPrefix(name, "MANIFEST") {
+				data[5] ^= 1
+			}
+		})
+	}
+}
+
 // unloadable has ways to kill East's nodes and keep all of them from loading shard 0.
 var unloadable = map[string]func(*cluster){
 	"without its state": func(c *cluster) { c.spoilState(c.nodes[east]) },
@@ -341,7 +354,9 @@ func survivorOfALongAbsence(t *testing.T) *cluster {
 
 // West has forgotten a delete that it had confirmed, and whose entry East has trimmed. No record names that entry.
 func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionOnOldDisks(t *testing.T) {
-	for name, spoil := range unloadable {
+	ways := maps.Clone(unloadable)
+	ways["without its manifests"] = (*cluster).spoilManifests
+	for name, spoil := range ways {
 		t.Run(name, func(t *testing.T) {
 			c := stockedWithBadIndexes(t)
 			old := c.disks(west)
@@ -414,6 +429,20 @@ func TestAStoppedShardDoesNotGiveWayToOneThatHasNothing(t *testing.T) {
 	c.readsEverywhere(west, "b", scrambled("b"))
 }
 
+// East could hand over every entry, but an empty shard cannot take over, and a reassembled one cannot serve.
+func TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing(t *testing.T) {
+	c := oneShard(t)
+	c.must(east, put("acme", "a", scrambled("a"), ""))
+	c.checkpoint()
+	c.putEach("a")
+	sound := c.disks(east)
+	c.kill(east)
+	c.spoilEverywhere("a", east)
+	c.restartWith(west, nil)
+	c.start(east)
+	c.keepsAll(sound)
+}
+
 // stockedWithBadIndexes returns a cluster whose replicas in some regions have lost a page of the index that no write needs.
 func stockedWithBadIndexes(t *testing.T, regions ...pb.Region) *cluster {
 	c := stocked(t)
@@ -448,9 +477,21 @@ func TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan(t *testing.T) {
 
 // A re-seed would give up bytes that the disks still have.
 func TestAShardWhoseDisksRefuseReadsWaitsForThem(t *testing.T) {
-	c, failing := stocked(t), true
+	c := stocked(t)
 	c.cut()
 	c.putEach("x")
+	c.outlastsRefusedReads()
+	c.readsEverywhere(west, "x", scrambled("new x"))
+}
+
+func TestAShardWhoseDisksRefuseReadsWaitsEvenIfAllHasCrossedTheLink(t *testing.T) {
+	c := stocked(t)
+	c.outlastsRefusedReads()
+	equal(c, "the owner", c.tenant(west, "acme").Owner, east)
+}
+
+func (c *cluster) outlastsRefusedReads() {
+	failing := true
 	c.checkpoint()
 	c.kill(east)
 	for _, n := range c.nodes[east] {
@@ -466,7 +507,6 @@ func TestAShardWhoseDisksRefuseReadsWaitsForThem(t *testing.T) {
 	c.checkpoint()
 	failing = false
 	c.converge()
-	c.readsEverywhere(west, "x", scrambled("new x"))
 }
 
 // The entry of the write to "y" is gone from all three outboxes, and its record is not. Of another write nothing is left.
@@ -566,14 +606,7 @@ func TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach(t *testing.T) {
 	c.putEach("x")
 	c.pushOutOfTheRaftLog()
 	sound := c.disks(east)
-	c.kill(east)
-	for _, n := range c.nodes[east] {
-		c.spoilShardZero(n, func(name string, data []byte) {
-			if strings.HasPrefix(name, "MANIFEST") {
-				data[5] ^= 1
-			}
-		})
-	}
+	c.spoilManifests()
 	c.start(east)
 	c.heal()
 	c.keepsAll(sound)

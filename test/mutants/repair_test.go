@@ -90,7 +90,7 @@ var repairMutants = []mutant{
 	{
 		"repair: reassemble a shard for a region that has nothing",
 		[]edit{{"ownership/account.go", "return !a.unfit() && !twin.trimmedPast(a)", "return true"}},
-		catcher{"internal/core", "TestAStoppedShardDoesNotGiveWayToOneThatHasNothing"},
+		catcher{"internal/core", "TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing"},
 	},
 	{
 		"repair: keep what a shard has trimmed only in its store",
@@ -103,9 +103,19 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach"},
 	},
 	{
+		"repair: merge checkpoints of different indexes",
+		[]edit{{"replica/merge.go", "a.Index == b.Index && a.Term == b.Term && ", ""}, {"replica/merge.go", " && bytes.Equal(a.Summary, b.Summary)", " && !bytes.Equal(a.Summary, nil)"}},
+		catcher{"internal/core", "TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge"},
+	},
+	{
+		"repair: merge runs that overlap",
+		[]edit{{"shard/runs.go", "in.from(offsetOf(previous) + 1)", "in.items"}},
+		catcher{"internal/core", "TestAMergedShardCanUndoItsWrites"},
+	},
+	{
 		"repair: reassemble a shard while its disks only refuse reads",
 		[]edit{{"engine/damage.go", "return !refused(d.Cause)", "return true"}},
-		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsForThem"},
+		catcher{"internal/core", "TestAShardWhoseDisksRefuseReadsWaitsEvenIfAllHasCrossedTheLink"},
 	},
 	{
 		"repair: leave the holes of one replica unfilled",

@@ -20,8 +20,11 @@ import (
 // behind first applies its log up to the other's index, and makes a checkpoint there. If one of those entries needs its own lost
 // page, it is held again and has lost nothing. If no two replicas can meet at an index, reassemble.go is what is left.
 
-// mergeAfter leaves time for a sound replica to offer a snapshot.
-const mergeAfter = 2 * second
+const (
+	// mergeAfter leaves time for a sound replica to offer a snapshot.
+	mergeAfter         = 2 * second
+	rememberedAttempts = 16
+)
 
 // merge is a replica's copy in the making.
 type merge struct {
@@ -81,7 +84,7 @@ func (r *repair) mayTry(now ticks, attempt string) bool {
 	if at, tried := r.tried[attempt]; tried && now-at < copyAgainAfter {
 		return false
 	}
-	if len(r.tried) > 16 || r.tried == nil {
+	if len(r.tried) >= rememberedAttempts || r.tried == nil {
 		r.tried = map[string]ticks{}
 	}
 	r.tried[attempt] = now
@@ -130,7 +133,7 @@ func (m *merge) next(err error) {
 	case m.done:
 		g.whenIdle(m.install)
 	default:
-		request := &replicapb.PieceRequest{Start: g.id.Prefix(), End: g.id.holesKey()}
+		request := &replicapb.PieceRequest{Start: g.id.Prefix(), End: g.id.prefixEnd()}
 		if m.last != nil {
 			request.Start = after(m.last)
 		}
@@ -194,5 +197,8 @@ func (m *merge) abort(cause error) {
 	g := m.group
 	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
 	g.merge = nil
+	for attempt := range g.repair.tried {
+		g.repair.tried[attempt] = g.host.now // A copy may take longer than the pause, and no reassembly begins during one.
+	}
 	g.host.discard(m.builder)
 }

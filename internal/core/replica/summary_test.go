@@ -15,7 +15,7 @@ func TestACheckpointPutsItsSummaryInTheLog(t *testing.T) {
 	a := c.node("a")
 	a.m.Post(func() {
 		g := a.lists[0].group
-		g.SetSummary([]byte("trimmed"))
+		g.applied.Summary = []byte("trimmed")
 		g.seal()
 	})
 	c.Run(time.Second)

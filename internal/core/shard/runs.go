@@ -70,7 +70,10 @@ func Splice(id replica.GroupID, previous, key, value []byte) []byte {
 		return value
 	}
 	in, spliced := parseRun(offsetOf(key), value), []byte(nil)
-	for _, item := range in.from(max(in.first, offsetOf(previous)+1)) {
+	if !in.holds(offsetOf(previous)) {
+		return value
+	}
+	for _, item := range in.from(offsetOf(previous) + 1) {
 		spliced = append(binary.AppendUvarint(spliced, uint64(len(item))), item...)
 	}
 	return spliced
