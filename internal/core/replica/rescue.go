@@ -19,7 +19,7 @@ import (
 // Rescuer is a state machine that can take in writes which its log has lost.
 type Rescuer interface {
 	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
-	// It blocks, and may run beside any other method.
+	// It blocks, and may run beside any other method. It must not need the state, which an erased replica may never have again.
 	Extract(proposals []Proposal, yield func(proposal int, write []byte)) error
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
 	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.

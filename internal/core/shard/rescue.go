@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -33,46 +32,30 @@ const clockSlackMs = 60_000
 func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 
 // Extract implements replica.Rescuer. Each write is an Item.
+//
+// It unpacks the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
+// this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
-	view := s.behind.Load()
-	if view.Account == nil {
-		return errUnsettled
-	}
-	x := extraction{
-		source: source{keys: view.keys, from: s.group.Store()},
-		stored: map[packing.ID][]byte{}, parsed: map[packing.ID]*packing.Dictionary{},
-	}
+	x := extraction{stored: map[packing.ID][]byte{}}
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
-	items, unreadable := make([][]*shardpb.Item, len(proposals)), 0
+	items := make([][]*shardpb.Item, len(proposals))
 	for i, p := range proposals {
 		items[i] = x.itemsOf(p, s.region)
 	}
+	unpack := x.unpacker(func(id packing.ID) []byte { return x.stored[id] })
 	for i := range items {
 		for _, item := range items[i] {
-			if x.unpackOps(item) {
-				yield(i, codec.Encode(item))
-			} else {
-				unreadable++
-			}
+			unpack(item)
+			yield(i, codec.Encode(item))
 		}
-	}
-	// A re-seed may bring a dictionary that is missing.
-	if unreadable > 0 && (s.ahead.Load().interruptions != view.interruptions || !view.Writable() || view.Regaining()) {
-		x.check(errUnsettled)
-	}
-	if unreadable > 0 && x.err == nil {
-		s.m.Log().Error("writes that were given up cannot be unpacked, since their dictionary is lost", "shard", s.ID, "writes", unreadable)
 	}
 	return x.err
 }
 
-var errUnsettled = errors.New("the shard is being loaded or replaced")
-
-// extraction has the dictionaries of the store, and those that were given up with the writes.
+// extraction has the dictionaries that were given up with the writes. Its source has no store, and only keeps the first error.
 type extraction struct {
 	source
 	stored map[packing.ID][]byte
-	parsed map[packing.ID]*packing.Dictionary
 }
 
 // itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
@@ -118,23 +101,42 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 	return items
 }
 
-// unpackOps makes an item readable without any dictionary, and reports whether it could.
-func (x *extraction) unpackOps(item *shardpb.Item) bool {
-	for _, op := range item.Write.Ops {
-		id := packing.Needs(op.Value)
-		if _, known := x.parsed[id]; id != 0 && !known {
-			if x.stored[id] == nil {
-				x.stored[id] = x.get(x.dictionaryKey(id))
+// unpacker returns a function that makes an item's documents readable without a dictionary, as far as find has those that they need.
+func (s *source) unpacker(find func(packing.ID) []byte) func(*shardpb.Item) {
+	parsed := map[packing.ID]*packing.Dictionary{}
+	return func(item *shardpb.Item) {
+		for _, op := range item.Write.Ops {
+			id := packing.Needs(op.Value)
+			if _, known := parsed[id]; id != 0 && !known {
+				parsed[id], _ = packing.Parse(find(id)) // it is nil if the dictionary is missing
 			}
-			x.parsed[id], _ = packing.Parse(x.stored[id]) // it is nil if the dictionary is lost
+			if parsed[id] != nil {
+				document, err := packing.Unpack(nil, parsed[id], op.Value)
+				s.check(err)
+				op.Value = packing.Pack(nil, document)
+			}
 		}
-		if id != 0 && x.parsed[id] == nil {
-			return false
-		}
-		document, err := packing.Unpack(nil, x.parsed[id], op.Value)
-		x.check(err)
-		op.Value = packing.Pack(nil, document)
 	}
+}
+
+func needsDictionary(item *shardpb.Item) bool {
+	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return packing.Needs(op.Value) != 0 })
+}
+
+// unpackRescued unpacks some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
+// false if a re-seed may yet bring that.
+func (r *reading) unpackRescued(rescue *shardpb.Rescue) (settled bool) {
+	unpack, all := r.unpacker(func(id packing.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
+	for _, item := range rescue.Items {
+		unpack(item)
+	}
+	if rescue.Items = slices.DeleteFunc(rescue.Items, needsDictionary); len(rescue.Items) == all {
+		return true
+	}
+	if r.err != nil || r.view.Regaining() || r.shard.ahead.Load().interruptions != r.view.interruptions {
+		return false
+	}
+	r.shard.m.Log().Error("writes that were given up cannot be unpacked, since their dictionary is lost", "shard", r.shard.ID, "writes", all-len(rescue.Items))
 	return true
 }
 
@@ -151,7 +153,8 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			}
 			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
 				had := r.reachedOutbox(rescue.Items)
-				rescue.Items, hadFirst, settled = slices.DeleteFunc(rescue.Items[had:], r.view.received), had > 0, true
+				rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.view.received), had > 0
+				settled = r.unpackRescued(rescue)
 			}
 		})
 		settled = settled && read
