@@ -169,6 +169,7 @@ func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.
 	c.demandDecided(east, 102)
 	c.heal()
 	later := c.demandHigherEpochs(east, earlier)
+	equal(c, "whether East had to take over again", c.nodes[east][0].core.Vitals().Standing.Term > 102, true)
 	c.start(west)
 	c.converge()
 	equal(c, "the epoch once West is back", c.epochOfAWrite(east, "acme"), later["acme"])
