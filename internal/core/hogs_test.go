@@ -149,3 +149,23 @@ func TestACredentialThatFloodsRemoteReadsFailsNobodyElses(t *testing.T) {
 		})
 	}
 }
+
+// The hog's writes are local, so only the link's backlog can hold them back. It offers thirty times what the link carries.
+func TestACredentialThatOutrunsTheLinkFailsNoOthersWaitForTheOtherRegion(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.create("hog", east)
+	c.converge()
+	c.narrowLink(2 << 20)
+	both := put("acme", "k", "1", "")
+	both.GetCommit().Both = true
+	c.must(east, both.CloneVT())
+	leader, _ := c.leaderOf(east, "hog")
+	document := noise(0, 20<<10)
+	c.floodAs("hog", leader, 100, func(int) *pb.Request { return put("hog", "k", document, "") })
+	for i := range 3 {
+		c.Run(time.Second)
+		c.must(east, both.CloneVT())
+		c.must(east, creation(fmt.Sprint("new", i), west))
+	}
+}

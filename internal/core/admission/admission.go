@@ -12,10 +12,11 @@
 //
 // The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
 // the latency of the first (comfort.go). The last has a share of every round of Raft (share.go).
+// A credential whose writes outrun their delivery to the other region waits in whichever lane it is (undelivered.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
-//   - No lane is ever shut: each may always have one piece of work under way, of any size.
+//   - No lane is ever shut to everybody for long: each may always have one piece of work under way, of any size.
 //   - Only clients' writes are refused, and those before they are proposed.
 //   - Nothing here bears on what is right, only on when it happens.
 package admission
@@ -56,6 +57,7 @@ type Control struct {
 	conditions func() Conditions
 	writes     writes
 	comfort    comfort
+	outboxes   outboxes
 
 	window    Cost
 	speed     float64       // of applying, in cost a second
@@ -84,6 +86,7 @@ func New(m machine.Machine, conditions func() Conditions) *Control {
 	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]*arrivals{}, excess: c.pacedLane()}
 	c.writes.probations, c.writes.mayReadBy = map[quota.Payer]*probation{}, map[quota.Payer]int{}
 	c.writes.bulk = c.pacedLane()
+	c.outboxes.undeliveredBy = map[quota.Payer]Cost{}
 	return c
 }
 

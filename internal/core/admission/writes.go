@@ -64,7 +64,7 @@ type writes struct {
 
 	waiting   int                       // writes, of all tenants
 	waitingBy map[quota.Payer]*arrivals // the same, of each credential that has any
-	// For the next sweep: those credentials, in a fixed order, and the tenants that wait for costly writes.
+	// For the next sweep: those credentials, in a fixed order, and the tenants that are held.
 	credentials []*arrivals
 	onHold      []*tenant
 	backlog     quota.Backlog

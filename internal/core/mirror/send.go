@@ -42,6 +42,7 @@ type sender struct {
 	fetching bool
 	fetched  []*shardpb.Batch
 	waiters  []waiter
+	counted  counted
 }
 
 type flight struct {
@@ -51,6 +52,7 @@ type flight struct {
 
 func (s *stream) resetSender() {
 	waiters := s.waiters
+	s.counted.forget()
 	s.sender = sender{delivered: s.shard.Account().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
 	for _, w := range waiters {
 		w.done(false)

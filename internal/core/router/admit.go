@@ -55,6 +55,9 @@ func (c *candidate) Admit(pass admission.Pass) {
 	r.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)
 		r.Usage.Charge(j.payer, result.Took)
+		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
+			r.Mirror.Committed(c.shard.ID, result.Offset, pass)
+		}
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
 	})
