@@ -31,6 +31,10 @@ func (c *Control) share() Cost { return min(c.appliedIn(shareTime), mostShare) }
 // the node can do, but never so much that a slow one would stay silent for long enough to lose its lead.
 func (l *Lane) window() Cost {
 	switch c := l.control; {
+	case l == c.Live:
+		// The other region has already accepted this work, so to hold it back only adds lag. Where rounds of Raft are slow for other
+		// reasons, such as a flood of refusals, the throughput says little of what the node could apply, and would stay low for that.
+		return max(c.window, c.appliedIn(windowTime))
 	case !l.yields:
 		return c.window
 	case c.clientsWrite():

@@ -87,21 +87,32 @@ func (s *stream) feed() {
 		return
 	}
 	// What is still held when a takeover comes is stranded, so with the twin gone there is no waiting.
-	if entries := uint64(len(s.held[0].Entries)); entries <= s.fresh {
-		s.fresh -= entries
-	} else if s.heardWithin(lostAfter) {
+	if !s.takeFresh() && s.heardWithin(lostAfter) {
 		s.mirror.drain()
 		return
 	}
 	lane := s.mirror.admission.Live
 	s.awaiting = true
 	lane.Await(func() {
-		if len(s.held) > 0 {
+		// A turn is for so many bytes. Were it for one batch, a quiet shard would get one write through for each
+		// few hundred of a flooded one's, and would fall further behind than that.
+		for size := 0; len(s.held) > 0 && (size == 0 || size+s.held[0].SizeVT() <= batchBytes && s.takeFresh()); {
+			size += s.held[0].SizeVT()
 			s.proposeHeld(lane)
 		}
 		s.awaiting = false
 		s.feed()
 	})
+}
+
+// takeFresh reports whether the first batch that is held may go by the live lane, and if so counts it.
+func (s *stream) takeFresh() bool {
+	entries := uint64(len(s.held[0].Entries))
+	if entries > s.fresh {
+		return false
+	}
+	s.fresh -= entries
+	return true
 }
 
 // backlogged reports whether the stream holds batches, and is not about to propose one in the live lane.
