@@ -169,3 +169,66 @@ func TestACredentialThatOutrunsTheLinkFailsNoOthersWaitForTheOtherRegion(t *test
 		c.must(east, creation(fmt.Sprint("new", i), west))
 	}
 }
+
+// West's rounds of Raft are slow, as they are while its nodes refuse a flood, so East's writes queue there to be applied. The quiet
+// shard's come in many small batches, and the hog's in full ones.
+func TestAFloodOfOtherShardsFailsNoWaitForASlowRegion(t *testing.T) {
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 8 })
+	c.create("acme", east)
+	var hogs []string
+	for i := 0; len(hogs) < 24; i++ {
+		if name := fmt.Sprint("hog", i); pb.ShardOf(name, 8) != pb.ShardOf("acme", 8) {
+			c.must(east, creation(name, east))
+			hogs = append(hogs, name)
+		}
+	}
+	c.converge()
+	usual := c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if from.Site == machine.West && to.Site == machine.West {
+			return 100 * time.Millisecond
+		}
+		return usual(from, to)
+	}
+	both := put("acme", "k", "1", "")
+	both.GetCommit().Both = true
+	c.must(east, both.CloneVT())
+	leader, _ := c.leaderOf(east, "acme")
+	document := noise(0, 2<<10)
+	c.floodAs("hog", leader, 150, func(i int) *pb.Request { return put(hogs[i%len(hogs)], "k", document, "") })
+	for range 2 {
+		for range 40 {
+			c.Run(20 * time.Millisecond)
+			c.must(east, put("acme", "k", "1", ""))
+		}
+		c.must(east, both.CloneVT())
+	}
+}
+
+// Two credentials write, and one has waited for delivery, so the busier could be held for lag. It has not caused this lag.
+func TestNobodyIsHeldForTheBacklogOfACut(t *testing.T) {
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	both := put("acme", "k", "1", "")
+	both.GetCommit().Both = true
+	c.must(east, both)
+	leader, _ := c.leaderOf(east, "acme")
+	document := noise(0, 40<<10)
+	write := func(count int) {
+		for range count {
+			var response *pb.Response
+			leader.core.Submit("shop", []*pb.Request{put("acme", "k", document, "")}, func(r *pb.Response) { response = r.CloneVT() })
+			if !c.RunUntil(500*time.Millisecond, func() bool { return response != nil }) || response.GetError() != nil {
+				t.Fatalf("a write was held or refused: %v", response)
+			}
+		}
+	}
+	write(1)
+	c.cut()
+	write(100)
+	c.heal()
+	c.narrowLink(512 << 10)
+	c.Run(2 * time.Second)
+	write(60)
+	equal(c, "that the backlog is still draining", c.status(east).Link.BacklogEvents > 60, true)
+}
