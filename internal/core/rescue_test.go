@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -189,9 +190,8 @@ func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed
 	c.wantLedger("a:open")
 }
 
-// West has the lost entry, so East is re-seeded. But no write that was packed with East's dictionary has crossed the link.
-func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *testing.T) {
-	c := oneShard(t)
+// adoptDictionary writes enough for East to train one, and returns another document that it would pack with that.
+func (c *cluster) adoptDictionary() string {
 	document := func(i int) string {
 		return fmt.Sprintf(`{"number":%d,"status":"awaiting the buyer's confirmation","warehouse":"north","currency":"EUR"}`, i)
 	}
@@ -200,11 +200,18 @@ func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *tes
 		commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: fmt.Sprint(i + 1), Value: []byte(document(i + 1))})
 	}
 	c.must(east, commit)
+	return document(100)
+}
+
+// West has the lost entry, so East is re-seeded. But no write that was packed with East's dictionary has crossed the link.
+func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *testing.T) {
+	c := oneShard(t)
+	document := c.adoptDictionary()
 	c.checkpoint()
 	c.must(east, put("acme", scrambled("lost")[:100], "", ""))
 	c.converge()
 	c.cut()
-	c.must(east, put("acme", "a", document(100), ""))
+	c.must(east, put("acme", "a", document, ""))
 	c.loseEntry(east, "lost")
 	c.heal()
 	takeovers := &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}
@@ -212,7 +219,7 @@ func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *tes
 		c.Run(10 * time.Millisecond)
 	}
 	c.restartWith(east, c.disks(east)) // which forgets the writes that it had unpacked
-	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document(100))
+	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document)
 }
 
 func TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger(t *testing.T) {
@@ -239,4 +246,31 @@ func TestWritesThatShareALostEntryWithADamagedOneGoToTheLedger(t *testing.T) {
 		c.readsEverywhere(east, key, scrambled(key))
 	}
 	c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "7", ""))
+}
+
+// Only one node has the last write, and the others go on without it, on a standing word that is false. When it returns, the
+// shard has been rebuilt elsewhere. Its own store is ruined, so the write's dictionary must come from the leader's.
+func TestTheWriteOfARuinedReplicaThatWasRebuiltElsewhereGoesToTheLedger(t *testing.T) {
+	c := newClusterOf(t, 4, func(c *core.Config) {
+		c.Shards, c.MemoryBytes, c.VouchAfter, c.ReplaceAfter, c.Witness = 1, 64<<20, time.Second, 5*time.Second, ""
+	})
+	c.create("acme", east)
+	document := c.adoptDictionary()
+	c.checkpoint()
+	c.cut()
+	away, old := c.nodes[east][0], c.disks(east)
+	c.must(east, put("acme", "a", document, ""))
+	c.kill(east)
+	c.spoilShardZero(away, func(_ string, data []byte) { clear(data) })
+	c.heal()
+	for i, n := range c.nodes[east][1:] {
+		c.startNode(east, n, old[i+1])
+	}
+	c.Run(time.Minute)
+	c.startNode(east, away, away.disk)
+
+	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document)
+	c.eventually("the replica that moved away is gone", func() bool {
+		return !slices.ContainsFunc(away.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == 0 })
+	})
 }

@@ -44,7 +44,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: delete the keys of a replica that is left behind",
-		[]edit{{"replica/erase.go", "g.giveUp(why, !g.unplaced(), false)", "g.giveUp(why, false, false)"}},
+		[]edit{{"replica/erase.go", "g.giveUp(why, true, false)", "g.giveUp(why, false, false)"}},
 		catcher{"internal/core/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
 	},
 	{
@@ -191,6 +191,16 @@ var repairMutants = []mutant{
 		"repair: erase a replica that has moved away before its writes are rescued",
 		[]edit{{"replica/report.go", " && g.rescued(from.name)", ""}},
 		catcher{"internal/core/replica", "TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway"},
+	},
+	{
+		"repair: drop the log of a replica that is left behind, if the group is placed elsewhere",
+		[]edit{{"replica/erase.go", "(keepKeys || !g.unplaced())", "!g.unplaced()"}},
+		catcher{"internal/core/replica", "TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued"},
+	},
+	{
+		"repair: erase replicas for the lineage of one that has nothing else",
+		[]edit{{"replica/report.go", "if g.lostAllButLineage() {", "if false {"}},
+		catcher{"internal/core/replica", "TestAReplicaThatHasOnlyItsLineageLeftErasesNobody"},
 	},
 	{
 		"repair: rescue a write that is itself damaged",

@@ -9,15 +9,15 @@ import (
 
 var errAbandoned = errors.New("the group has left its history behind")
 
-// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go. If the group is
-// still placed here, an empty copy follows it. To the other voters that is a wiped disk, and a crash half way leaves an
+// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go. An
+// empty copy follows it, even if the group is now placed elsewhere. To the other voters that is a wiped disk, and a crash half way leaves an
 // old one; they are ready for both.
 //
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
 // head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
 // and any of their writes that the group lacks go to the ledger (rescue.go).
-func (g *Group) erase(why string) { g.giveUp(why, !g.unplaced(), false) }
+func (g *Group) erase(why string) { g.giveUp(why, true, false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.
 func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false, false) }
@@ -26,7 +26,7 @@ func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false, false) }
 // one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
 // If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
 func (g *Group) eraseOutdated(why string) {
-	g.giveUp(why, !g.unplaced(), g.log.head.CaughtUp && !g.stateless && !g.log.head.Forked && !g.unplaced())
+	g.giveUp(why, true, g.log.head.CaughtUp && !g.stateless && !g.log.head.Forked && !g.unplaced())
 }
 
 func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
@@ -47,7 +47,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	} else { // the next snapshot may need their room
 		g.log.head.Kept = keptFor(g.log.head.Kept, beyondGap, givenUp, overtaken, unreadable)
 	}
-	keepHead := forked || len(g.log.head.Kept) > 0 && !g.unplaced()
+	keepHead := forked || len(g.log.head.Kept) > 0 && (keepKeys || !g.unplaced())
 	g.log.erase(keepHead)
 	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {

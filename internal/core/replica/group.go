@@ -192,7 +192,7 @@ func (g *Group) tend() bool {
 	case g.lead != nil:
 		return g.tendLeadership()
 	case g.unplaced() && g.log.last().index == 0 && !g.log.hasGivenUp():
-		g.erase("it is placed elsewhere")
+		g.eraseKeysToo("it is placed elsewhere")
 		return false
 	case g.leader != nil && !g.leader.up():
 		g.forgetLeader()

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tidewell.dev/homeport/internal/core/engine"
 	"tidewell.dev/homeport/internal/core/replica/replicapb"
 )
 
@@ -45,6 +47,13 @@ func (g *Group) lineage() (committed, pending []uint32) {
 		}
 	}
 	return committed, pending
+}
+
+// lostAllButLineage reports whether damage has left the replica no entry and no state, but only its log's head. It then reports no
+// lineage. Otherwise replicas that lack its last Restart would be erased for a history that nobody can send them, and none could ever lead.
+func (g *Group) lostAllButLineage() bool {
+	d, damaged := errors.AsType[*engine.Damage](g.held)
+	return g.log.last().index == 0 && damaged && d.Lasting()
 }
 
 // newestMark returns the last mark in the log, whether or not it is committed.

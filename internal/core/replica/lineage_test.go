@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
@@ -45,6 +46,35 @@ func TestARivalHistoryYieldsToTheMajority(t *testing.T) {
 	c.kill(c.nodes...)
 	c.node("a").disk = rival
 	c.start(c.nodes...)
+	c.write(1)
+	c.settle()
+}
+
+// b and c are back on disks from before a Restart. All that a can still read is that the Restart happened.
+func TestAReplicaThatHasOnlyItsLineageLeftErasesNobody(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.start(c.nodes...)
+	c.write(3)
+	c.settle()
+	a, before := c.node("a"), len(c.history[0])
+	old := []*memfs.FS{c.node("b").copyOfDisk(), c.node("c").copyOfDisk()}
+	c.powerCycle(func() {})
+	c.settle()
+	g := a.lists[0].group
+	a.host.save(g)
+	c.Run(time.Second)
+	g.log.saveHeadWith(g.applied)
+	c.write(1)
+	c.settle()
+	first, path := g.log.slot(foundingIndex).at, a.host.logs.path
+	c.powerCycle(func() {
+		a.file(t, path(first.segment))[first.offset+first.size-1] ^= 1
+		for _, manifest := range a.files(t, storeFolder, "MANIFEST-") {
+			clear(a.file(t, manifest))
+		}
+		c.node("b").disk, c.node("c").disk = old[0], old[1]
+		c.forget(0, before)
+	})
 	c.write(1)
 	c.settle()
 }

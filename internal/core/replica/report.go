@@ -13,6 +13,9 @@ func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
 	roster, pending := g.committedRoster()
 	lineage, pendingLineage := g.lineage()
+	if g.lostAllButLineage() {
+		lineage = nil
+	}
 	return &replicapb.Report{
 		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
 		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
@@ -117,7 +120,7 @@ func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 	case !r.RosterAnnounced:
 		// The others may still need this replica, should the leader die now.
 	case g.unplaced() && !r.Damaged && g.rescued(from.name):
-		g.erase("it has moved away")
+		g.eraseKeysToo("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
 		g.suspect()

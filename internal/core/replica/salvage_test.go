@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // sharedEntry is three acknowledged values in one entry, and its record in each node's log.
@@ -166,5 +168,26 @@ func TestWritesOfAReplicaThatAVouchLeftOutAreRescued(t *testing.T) {
 	b.host.VouchDisks()
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
 	c.start(a)
+	c.wantRescued(want)
+}
+
+// The same, but by the time that a returns the group has been rebuilt on d.
+func TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued(t *testing.T) {
+	c := checkpointed(t)
+	a, b, behind := c.node("a"), c.node("b"), c.node("c")
+	c.kill(behind)
+	before := len(c.history[0])
+	c.write(3)
+	want := slices.Clone(c.history[0][before:])
+	c.kill(a)
+	c.wipe(b)
+	c.nodes = append(c.nodes, &node{name: "d", disk: memfs.NewCrashable()})
+	c.start(b, behind, c.node("d"))
+	b.host.VouchDisks()
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.place(0, "b", "c", "d")
+	c.Run(10 * time.Second)
+	c.start(a)
+	c.Run(5 * time.Second)
 	c.wantRescued(want)
 }
