@@ -62,6 +62,9 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   A sweep in which every run returns to old disks did then find the fault at fault, once in some 1,500 runs. The one disk that had a record had it damaged, and no file in either region had it whole from that moment on.
   The simulator now flips such a record's bits back. At first any later fault could do that, which would also have mended a record whose last sound copy the system had destroyed.
   Now a fault takes back only the damage that it has itself just done, or has brought back with old disks.
+- A leader that took another replica's checkpoint kept its own commit index, which could be lower, and Raft then panicked.
+- A snapshot leaves zeros in the place of a damaged value, and we counted two such copies as two more failed disks. A put then replaced the record at once, and its tenant's size stayed too high,
+  although the other region supplied its neighbours a few seconds later. Zeros no longer count as remains.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 

@@ -72,9 +72,8 @@ A crash of one node therefore files nothing. A power loss of a whole region file
 
 - The log of a replica that is erased is now given up like any other, so its writes are filed if the group lacks them. Before, a replica that returned after a false vouch only offered them for repairs.
 - That held only while the group was still placed on the replica's node. One that had been replaced meanwhile deleted its log at once, with the only copy of those writes. It now hands them over first.
-- A replica that had moved away could then wait for ever, since unpacking its writes needed its store, which was ruined and would never be repaired. It now sends what it cannot unpack as it is, and the leader tries its own dictionaries.
 - A replica whose manifests and first entry were damaged still had its lineage, in its log's head. Two sound replicas on older disks were erased for lacking it, and nobody could lead. A replica that has nothing else now reports no lineage.
-  We found these three by tracing runs in which a region returns to old disks, the newest of which is ruined.
+  We found these two by tracing runs in which a region returns to old disks, the newest of which is ruined.
 - A log's lineage lay in one record. It is now written twice, a sector apart, and again whenever it changes. Writing it twice at first made an idle node with 30 groups and tiny segments trim its log for ever,
   since the heads of one trim counted toward the next. They no longer count.
 - A replica whose state can be read again stops Raft until it has rewound. It used to let Raft lower the commit index meanwhile, and then raise it a second time.

@@ -106,6 +106,7 @@ func (g *Group) replaceKeys(with *segments.Builder, applied *replicapb.Applied) 
 			g.installing, g.log.head.Abandoned, g.holding = false, false, holding{spoiled: true, shown: g.shown}
 			g.merge, g.reassembly, g.repair.indexDamaged = nil, nil, false
 			g.applied, g.sealed.applied, g.saved = applied, applied, applied.Index
+			g.log.head.Commit = max(g.log.head.Commit, applied.Index) // another replica may have known more to be committed
 			g.log.saveHead()
 			g.host.syncer.request()
 			g.host.turnSoon()

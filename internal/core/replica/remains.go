@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -53,6 +54,10 @@ func combine(copies [][]byte, sound func([]byte) bool) []byte {
 
 // startBytes is enough for any value's header.
 const startBytes = 64
+
+// blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read. They are no
+// witness: two such copies would outvote the one real one, and make one damaged disk pass for three.
+func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
 
 // agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
 func agreedStart(copies [][]byte) (start []byte) {

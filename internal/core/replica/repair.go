@@ -257,7 +257,7 @@ func (round *repairRound) ask() {
 		for i, value := range reply.GetValues()[:min(len(reply.GetValues()), len(missing))] {
 			if at, sum := missing[i], round.damage[missing[i]].Checksum; engine.ChecksumOf(value) == sum {
 				round.values[at] = value
-			} else if len(value) == int(sum.Size) {
+			} else if len(value) == int(sum.Size) && !blank(value) {
 				round.remains[at] = append(round.remains[at], value)
 				if node != "" {
 					round.localRemains[at]++

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -694,4 +695,51 @@ func (s *storm) soleInLog(id GroupID, place int) bool {
 func (s *storm) failReads(n *node) {
 	n.unreadable = func(path string) bool { return strings.Contains(path, ".seg") }
 	s.later(func() { n.unreadable = nil })
+}
+
+// A snapshot leaves zeros in the place of a value that its sender cannot read. So only one disk has failed here, and not three.
+func TestZerosFromASnapshotDoNotHastenAWriteOff(t *testing.T) {
+	c := stored(t, 1)
+	place := c.large(0)[0]
+	c.powerCycle(func() {
+		for _, n := range c.nodes {
+			c.spoilValue(n, storeFolder, 0, place)
+			for n.spoil(logFolder, c.history[0][place]) {
+			}
+		}
+	})
+	for _, n := range c.nodes[1:] {
+		c.Run(5 * time.Second)
+		c.kill(n)
+		c.wipe(n)
+		c.start(n)
+	}
+	c.Run(5 * time.Second)
+	c.powerCycle(func() {})
+	c.Run(10 * time.Second)
+	l := c.node("a").lists[0]
+	if d, writtenOff := l.group.LostValue(l.key(place)); d == nil || writtenOff {
+		t.Fatalf("the value has the damage %v, and is written off: %v", d, writtenOff)
+	}
+}
+
+// A donor's checkpoint may be of an entry that this replica has in its log, and does not yet know to be committed.
+func TestKeysFromAnotherReplicasCheckpointRaiseTheCommitIndex(t *testing.T) {
+	c := stored(t, 1)
+	g := c.node("a").lists[0].group
+	c.write(1)
+	c.checkpoint()
+	c.node("a").m.Post(func() {
+		with := g.keys.NewBuilder()
+		err := keyspace.ScanSaved(g.savedKeys(), g.id.Prefix(), g.id.prefixEnd(), func(key, value []byte) bool { with.Set(key, value); return true })
+		if err = errors.Join(err, with.Finish()); err != nil {
+			t.Error(err)
+		}
+		g.stopRaft()
+		g.log.head.Commit--
+		g.replaceKeys(with, g.applied)
+	})
+	c.Run(time.Second)
+	c.write(1)
+	c.settle()
 }
