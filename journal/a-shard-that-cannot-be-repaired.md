@@ -83,7 +83,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   the records that it has forgotten go to the ledger as puts, without the deletes and the creations.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
 - A write that is only in the Raft log is lost if its dictionary has not crossed the link, and is lost with the index on all three. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
-- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Only the listed loss says that it may be incomplete.
+- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Its item is marked `incomplete`.
+  The simulator's checker makes no allowance for that, so it fails about one run in 300 of those in which a region returns to old disks and the newest is then ruined.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.

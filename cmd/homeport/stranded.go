@@ -170,6 +170,9 @@ func describeStranded(w *pb.StrandedWrite) string {
 		fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
 			w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
 	}
+	if w.Incomplete {
+		text.WriteString("It was made up from its records after damage, and may be only a part of what its client sent.\n")
+	}
 	show := func(document []byte, omitted bool) string {
 		if omitted {
 			return "(too large to show)"

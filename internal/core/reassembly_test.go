@@ -531,6 +531,11 @@ func TestARejoinThatMeetsALostEntryFilesWhatItsRecordsTell(t *testing.T) {
 	c.healsItself()
 	equal(c, "the ledger", fmt.Sprint(c.filed()), fmt.Sprint(unsent))
 	c.expect(pb.Code_CODE_LOST, west, get("acme", "gone", gone))
+	for _, region := range []pb.Region{east, west} {
+		if !slices.ContainsFunc(c.ledger(region), func(item *pb.StrandedWrite) bool { return item.Ops[0].Key == "y" && item.Incomplete }) {
+			t.Fatal("a write that was made up from its records passes for the whole of it")
+		}
+	}
 }
 
 func TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed(t *testing.T) {

@@ -321,8 +321,10 @@ type StrandedWrite struct {
 	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
 	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.
 	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It was made up from its records after damage, so it lacks its deletes, its idempotency key and any put that was overwritten since.
+	Incomplete    bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StrandedWrite) Reset() {
@@ -491,6 +493,13 @@ func (x *StrandedWrite) GetCurrentOmitted() bool {
 func (x *StrandedWrite) GetOutcomeUnknown() bool {
 	if x != nil {
 		return x.OutcomeUnknown
+	}
+	return false
+}
+
+func (x *StrandedWrite) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -3553,7 +3562,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xbd\x05\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xdd\x05\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3576,7 +3585,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x04home\x18\x11 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12%\n" +
 	"\x0ebefore_omitted\x18\x12 \x01(\bR\rbeforeOmitted\x12'\n" +
 	"\x0fcurrent_omitted\x18\x13 \x01(\bR\x0ecurrentOmitted\x12'\n" +
-	"\x0foutcome_unknown\x18\x14 \x01(\bR\x0eoutcomeUnknown\"\x9e\x01\n" +
+	"\x0foutcome_unknown\x18\x14 \x01(\bR\x0eoutcomeUnknown\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x15 \x01(\bR\n" +
+	"incomplete\"\x9e\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

@@ -105,6 +105,7 @@ func (m *StrandedWrite) CloneVT() *StrandedWrite {
 	r.BeforeOmitted = m.BeforeOmitted
 	r.CurrentOmitted = m.CurrentOmitted
 	r.OutcomeUnknown = m.OutcomeUnknown
+	r.Incomplete = m.Incomplete
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*StrandedOp, len(rhs))
 		for k, v := range rhs {
@@ -1266,6 +1267,18 @@ func (m *StrandedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.OutcomeUnknown {
 		i--
@@ -4281,6 +4294,9 @@ func (m *StrandedWrite) SizeVT() (n int) {
 	if m.OutcomeUnknown {
 		n += 3
 	}
+	if m.Incomplete {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6177,6 +6193,26 @@ func (m *StrandedWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutcomeUnknown = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13624,6 +13660,26 @@ func (m *StrandedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OutcomeUnknown = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 	if isCreation(item) {
 		described.Home = homeOf(item)
 	} else {
-		described.BeforeUnknown = w.Undo == nil
+		described.BeforeUnknown, described.Incomplete = w.Undo == nil, w.Incomplete
 	}
 	if item.State == open {
 		v := s.judge(item, now)

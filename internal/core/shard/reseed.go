@@ -91,7 +91,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries 
 	r.scan(start, end, func(key, value []byte) bool {
 		if rec := parseRecord(value); rec.origin == origin && first <= rec.offset && rec.offset <= through {
 			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
-			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq})
+			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq, Incomplete: true})
 			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.packed)})
 		}
 		return true

@@ -1653,9 +1653,11 @@ type Entry struct {
 	RecordsAdded int64 `protobuf:"zigzag64,19,opt,name=records_added,json=recordsAdded,proto3" json:"records_added,omitempty"`
 	BytesAdded   int64 `protobuf:"zigzag64,20,opt,name=bytes_added,json=bytesAdded,proto3" json:"bytes_added,omitempty"`
 	// Of a change of the tenant's quota.
-	MaxBytes      *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	WasMaxBytes   *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
-	Rescued       []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
+	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
+	Rescued     []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
+	// Of a write that was made up from its records, since its entry was lost.
+	Incomplete    bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1865,13 @@ func (x *Entry) GetRescued() []*Item {
 		return x.Rescued
 	}
 	return nil
+}
+
+func (x *Entry) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // Undo is what a write overwrote.
@@ -3305,7 +3314,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\fR\n" +
-	"dictionary\"\xfc\x06\n" +
+	"dictionary\"\x9c\a\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3333,7 +3342,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"bytesAdded\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12.\n" +
-	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescuedB\f\n" +
+	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescued\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18` \x01(\bR\n" +
+	"incompleteB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"u\n" +
