@@ -65,6 +65,10 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
 - A leader that took another replica's checkpoint kept its own commit index, which could be lower, and Raft then panicked.
 - A snapshot leaves zeros in the place of a damaged value, and we counted two such copies as two more failed disks. A put then replaced the record at once, and its tenant's size stayed too high,
   although the other region supplied its neighbours a few seconds later. Zeros no longer count as remains.
+- **The same seed failed again when the format of the log changed,** and we suspected the new labels and the stricter fault. Neither was wrong: the run had only taken another course. We traced the record's bytes through every file.
+  The one whole copy lay in a log file that had been retired and was being written over, beyond the new end, and it was still there seven seconds after its node had noticed the damage.
+  We had twice widened the search by one kind of place. Now, when the known entries fail, it reads every byte of every log file and finds proposals by their labels, under the salts of the file's earlier uses too.
+  That also covers spare files, and the intact writes of a damaged entry. `replica/rebuild_test.go` has a story for each of the three, and all failed before. The fault is unchanged.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -89,5 +93,7 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
+- Each search for a value that stays lost reads all the log's files, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
+- The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. A run could fail for that reason, through no fault of the system.
 - A simulated run can still end with a lost record, if a region returns to old disks of which the newest has a ruined store. That happened once in 1,200 runs that were all made to return to old disks.
   The record is refused, with an alarm. We suppose that it was intact nowhere, and have not traced it.

@@ -133,6 +133,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},
 	},
 	{
+		"repair: search for a value only in the entries that the log knows of",
+		[]edit{{"replica/rebuild.go", "files.everyProposal(g.id)", "files.everyProposal(DirectoryGroup)"}},
+		catcher{"internal/core/replica", "TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite"},
+	},
+	{
+		"repair: overlook what a log file's earlier use has left in it",
+		[]edit{{"replica/salvage.go", "earlierSegments = 4096", "earlierSegments = 0"}},
+		catcher{"internal/core/replica", "TestAValueComesFromAFileThatTheLogHasRetired"},
+	},
+	{
 		"repair: look for a value only through the index",
 		[]edit{{"replica/rebuild.go", "g.savedKeys().FindUnindexed(damage, values)", ""}},
 		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},

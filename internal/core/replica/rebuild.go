@@ -15,18 +15,26 @@ import (
 // left of it, and every replica searches its log for the rest (Config.Rebuild). That reads the whole log, so it comes last.
 //
 // The search takes in entries that are uncommitted, or that have left the log (kept.go). They need not be of
-// the group's history, since the checksum says whether the result is the value.
+// the group's history, since the checksum says whether the result is the value. If those do not have it, the search
+// goes through every byte of the log's files, whether or not the log still knows what lies there (salvage.go).
 
 // rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
 // That function blocks, and may be called once.
 func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
-	rebuild, proposals := g.host.config.Rebuild, g.proposals()
+	rebuild, proposals, files := g.host.config.Rebuild, g.proposals(), g.host.logs.reader()
 	return func(damage []*engine.Damage) [][]byte {
 		if rebuild == nil || g.id == DirectoryGroup || len(damage) == 0 {
 			return make([][]byte, len(damage))
 		}
 		values := rebuild(g.id, g.keys, damage, proposals)
 		g.savedKeys().FindUnindexed(damage, values)
+		if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) {
+			for i, value := range rebuild(g.id, g.keys, damage, files.everyProposal(g.id)) {
+				if values[i] == nil {
+					values[i] = value
+				}
+			}
+		}
 		return values
 	}
 }

@@ -21,7 +21,7 @@ import (
 //	tag (4) | checksum (4) | group, term, index, place | length, proposal
 //
 // The tag and the checksum are the label's seal. Both come from the segment's salt, so a tenant cannot forge a proposal inside a
-// document, and those left from a file's earlier use are not found. The tag is the same throughout a segment, to make the search quick.
+// document, and those left from a file's earlier use are not rescued. The tag is the same throughout a segment, to make the search quick.
 //
 // A torn write at the end of the log looks like damage, and is treated alike. Its intact proposals are filed only if the group
 // has since reported a possible loss, and lacks their entry (rescue.go). Their clients were never told an outcome.
@@ -114,9 +114,47 @@ func searchProposals(data []byte, salt uint64) iter.Seq2[int, labelled] {
 				return
 			}
 			offset += skip
-			d := decoder{rest: data[offset:]}
-			if p := d.labelled(); !d.bad && binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt) && !yield(offset, p) {
+			if p, intact := openLabelled(data[offset:], salt); intact && !yield(offset, p) {
 				return
+			}
+		}
+	}
+}
+
+func openLabelled(data []byte, salt uint64) (p labelled, intact bool) {
+	d := decoder{rest: data}
+	p = d.labelled()
+	return p, !d.bad && binary.LittleEndian.Uint32(p.record[tagBytes:]) == p.checksum(salt)
+}
+
+// earlierSegments is how far back the salts of a file's earlier uses are tried. At the full size of a segment, that is 128 GiB of log.
+const earlierSegments = 4096
+
+// everyProposal yields a group's intact proposals from all the log's files: also from those that are retired, from damaged
+// entries, and from what a file's earlier uses have left beyond its end. It is only for a caller who has a checksum to
+// judge them by. Ranging over it blocks.
+func (s *logStore) everyProposal(id GroupID) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		numbers, _ := s.list() // the search is made again later
+		salts, next := map[uint32]uint64{}, uint32(0)
+		for _, number := range numbers {
+			for next = max(next, number-min(number, earlierSegments)); next < number; next++ {
+				salt := saltOf(s.secret, next)
+				salts[uint32(salt)] = salt
+			}
+			data, salt, _ := s.readFile(number)
+			end := 0
+			for offset, p := range searchProposals(data, salt) {
+				if end = offset + len(p.record); p.group == id && !yield(p.data) {
+					return
+				}
+			}
+			for rest := data[end:]; len(rest) > sealBytes; rest = rest[1:] {
+				if salt, isTag := salts[binary.LittleEndian.Uint32(rest)]; isTag {
+					if p, intact := openLabelled(rest, salt); intact && p.group == id && !yield(p.data) {
+						return
+					}
+				}
 			}
 		}
 	}
