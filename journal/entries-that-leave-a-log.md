@@ -77,6 +77,9 @@ A crash of one node therefore files nothing. A power loss of a whole region file
 - A log's lineage lay in one record. It is now written twice, a sector apart, and again whenever it changes. Writing it twice at first made an idle node with 30 groups and tiny segments trim its log for ever,
   since the heads of one trim counted toward the next. They no longer count.
 - A replica whose state can be read again stops Raft until it has rewound. It used to let Raft lower the commit index meanwhile, and then raise it a second time.
+- A replica with a gap asked only the members that its roster or its placement named. In seed 1040005018 damage had taken the roster too, and the whole region had restarted. The placement comes from
+  the directory, whose other two voters waited for this replica's report, which it withholds until the gap is settled. So the region never came back. The reports of those voters carry the roster,
+  and a replica that knows of no member now takes it from them. It uses that roster only to choose whom to ask, so no rule of voting changes.
 
 ## What we saw
 

@@ -182,12 +182,32 @@ type gapSearch struct {
 	lacking []string // nodes that have answered without it
 	scraps  [][]byte // what those sent instead
 	turn    int
+	// overheard is the newest roster that another replica has reported meanwhile.
+	overheard *replicapb.Roster
+}
+
+// overhear takes all that a replica with a gap can use of a report, which it may not answer yet.
+func (s *gapSearch) overhear(r *replicapb.Report) {
+	if r.GetRoster().GetIndex() > s.overheard.GetIndex() {
+		s.overheard = r.Roster
+	}
+}
+
+// gapDonors lists the nodes to ask for a gap's entries.
+//
+// The damage may have taken every roster too. The replica cannot wait for its placement to name the others: that comes
+// from the directory, which after a restart waits for this node's report if it is a voter. So it asks those that wait for it.
+func (g *Group) gapDonors() []string {
+	if known := g.fellows(); len(known) > 0 {
+		return known
+	}
+	return without(g.gapSearch.overheard.GetVoters(), g.host.name)
 }
 
 // fillGap runs once a tick while the log has a gap. It waits for the nodes that a comparison of logs would wait for.
 func (g *Group) fillGap() {
 	h, s, f := g.host, &g.gapSearch, g.log.fragments[0]
-	others := without(g.fellows(), s.lacking...)
+	others := without(g.gapDonors(), s.lacking...)
 	up := slices.DeleteFunc(slices.Clone(others), func(node string) bool { return !h.want(node).up() })
 	switch {
 	case s.busy:

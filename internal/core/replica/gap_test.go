@@ -264,3 +264,29 @@ func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 		}
 	}
 }
+
+// After a restart no node has a placement until the directory's group is back, and that waits for every voter's report.
+// b has lost all that names the other voters, and may not report while its log has a gap.
+func TestAReplicaThatHasLostItsRosterAsksThoseThatWaitForItToFillItsGap(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.memory = 1 << 20 // so that the log keeps every entry
+	c.start(c.nodes...)
+	c.settle()
+	c.write(20)
+	c.settle()
+	b := c.node("b")
+	l, path := b.lists[0].group.log, b.host.logs.path
+	intact := l.slot(l.last().index - 3).at
+	c.kill(c.nodes...)
+	clear(b.file(t, path(intact.segment))[:intact.offset])
+	c.withheld = true
+	c.start(b)
+	c.Run(time.Second)
+	if g := b.host.groups[0]; !g.log.hasGap() || len(g.fellows()) > 0 {
+		t.Fatalf("b has a gap: %v, and knows of %v", g.log.hasGap(), g.fellows())
+	}
+	c.start(c.node("a"), c.node("c"))
+	c.await("a leader", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.place(0, "a", "b", "c") // as the directory now can
+	c.mended()
+}

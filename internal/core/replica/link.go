@@ -97,7 +97,9 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
 		case g == nil:
 			h.reportNoCopy(p, e)
-		case g.erasing || g.log.hasGap():
+		case g.erasing:
+		case g.log.hasGap():
+			g.gapSearch.overhear(e.report)
 		case e.report != nil:
 			g.receiveReport(p, e.report)
 		default:
