@@ -191,6 +191,11 @@ Seeds 7742 and 16228 later showed one more. The checker took it that a repeat, a
 But the later epoch may be built on that write, and both be stranded by a third. A first mend excused this whenever rivals had been declared. That missed
 16228, where they came after the repeat. The rule now asks the history itself whether the latest epoch was built on the write.
 
+Seed 40002657 reported a write that was acknowledged after the takeover that stranded it. We first suspected the lease, whose rules had just changed. But East had taken over in term 4 at 50 s and reinstated
+West at 59 s, and West acknowledged the write at 65 s, under its lease and the tenant's highest epoch so far. West then lost its disks, and at 91 s East's shard took over alone, in round 4.1. When older disks came back,
+the write was salvaged from them. The ledger shows a term without its round, so the check compared the answer with the takeover of 50 s. It now looks at the replicas' whole terms. It passes such a write only if
+the answering replica had rejoined in that term before the write was first sent, and the other region began a round of that shard after the answer and none before. A test holds it to each of those conditions.
+
 ## Can it fail?
 
 Bugs planted by hand, each on 300 seeds:

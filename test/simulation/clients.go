@@ -77,7 +77,7 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 	c.r.traceBytes(encoded)
 	c.r.noteWritten(call)
 	if response.GetCommit() != nil && !p.relaying {
-		c.r.firstHand = append(c.r.firstHand, call)
+		c.r.noteFirstHand(p, call)
 	}
 	done(call)
 }

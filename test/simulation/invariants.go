@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -32,7 +34,39 @@ type fences struct {
 	// ruled is every takeover of each region's, in the order in which they were seen to be ripe, even those since lost.
 	ruled map[pb.Region][]ripening
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
-	firstHand []*history.Call
+	firstHand []acknowledgement
+	// entered is when some replica was first seen in each term of a shard.
+	entered map[shardTerm]time.Duration
+}
+
+// acknowledgement is a write's answer, with the term that the answering replica was in.
+type acknowledgement struct {
+	*history.Call
+	under shardTerm
+}
+
+// shardTerm is a whole term, with its round, of one region's half of a shard.
+type shardTerm struct {
+	region pb.Region
+	shard  uint32
+	term   ownership.Term
+}
+
+// terms yields the term of each of a node's replicas.
+func (p *process) terms(yield func(shardTerm) bool) {
+	p.core.Copies(func(s *shard.Shard) bool {
+		return yield(shardTerm{p.region(), s.ID, ownership.Term(s.Account().GetTerm())})
+	})
+}
+
+func (r *run) noteFirstHand(p *process, call *history.Call) {
+	ack := acknowledgement{Call: call}
+	for t := range p.terms {
+		if t.shard == pb.ShardOf(call.Request.GetCommit().GetTenant(), r.shards) {
+			ack.under = t
+		}
+	}
+	r.firstHand = append(r.firstHand, ack)
 }
 
 type takeover struct {
@@ -60,6 +94,9 @@ func (r *run) watch() {
 	for _, p := range r.processes {
 		if p.core == nil || p.machine.Failure != nil {
 			continue
+		}
+		for t := range p.terms {
+			r.entered[t] = cmp.Or(r.entered[t], r.world.Now())
 		}
 		v, other := p.core.Vitals(), p.region().Other()
 		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
@@ -101,17 +138,54 @@ func (r *run) checkFences() {
 			strandedIn[item.Token], listed[item.Token] = item.Term, call
 		}
 	}
-	for _, call := range r.firstHand {
+	for _, ack := range r.firstHand {
+		call := ack.Call
 		token := call.Response.GetCommit().GetToken()
 		taker := ownership.OwnerOf(call.Response.GetCommit().GetEpoch()).Other()
 		if last := listed[token]; last != nil && r.disksLostBetween(taker, last.End, call.Start) {
 			continue // the takeover that had stranded it was lost, and no ledger has listed it since
 		}
 		t := takeover{call.Region, strandedIn[token]}
-		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) && !r.byLaterRival(call, ripe) {
+		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) && !r.byLaterRival(call, ripe) && !r.byLaterRound(ack, t) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which was ripe at %v: %v", ripe, call)
 		}
 	}
+}
+
+// byLaterRound reports whether a write that the ledger lists under a takeover's term was stranded not by that
+// takeover, but by a round of it that began after the answer. The ledger shows only the number that they share:
+//
+//  1. East takes over in term 4. West rejoins, is reinstated, and rightly acknowledges a write.
+//  2. West loses its disks, so East's shard takes over alone, in round 4.1.
+//  3. West comes back on older disks, and the write is salvaged from them.
+//
+// The write must have been first sent after its shard had rejoined, or it could repeat one that was stranded before.
+func (r *run) byLaterRound(ack acknowledgement, t takeover) bool {
+	under, rejoined := ack.under, r.entered[ack.under]
+	if under.term.Number() != t.term || rejoined == 0 || r.firstSent(ack.Call) < rejoined {
+		return false
+	}
+	later := false
+	for next, seen := range r.entered {
+		if next.shard == under.shard && next.term > under.term && next.term.Number() == t.term {
+			if seen-watchEvery <= ack.End {
+				return false
+			}
+			later = later || next.term.Round() > 0 && next.term.Ruler() == t.from.Other()
+		}
+	}
+	return later
+}
+
+// firstSent returns when a write was first sent with its idempotency key.
+func (r *run) firstSent(call *history.Call) time.Duration {
+	first, write := call.Start, call.Request.GetCommit()
+	for _, other := range r.history.Calls {
+		if w := other.Request.GetCommit(); write.GetIdempotencyKey() != "" && w.GetIdempotencyKey() == write.IdempotencyKey && w.Tenant == write.Tenant {
+			first = min(first, other.Start)
+		}
+	}
+	return first
 }
 
 func (r *run) disksLostBetween(region pb.Region, from, to time.Duration) bool {

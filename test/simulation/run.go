@@ -145,7 +145,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		truth: newTruth(), harm: map[pb.Region]*harm{},
 		fences: fences{
 			ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
-			ruled: map[pb.Region][]ripening{}, absentIn: map[pb.Region]uint64{},
+			ruled: map[pb.Region][]ripening{}, absentIn: map[pb.Region]uint64{}, entered: map[shardTerm]time.Duration{},
 		},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage

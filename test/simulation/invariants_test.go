@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/machine/sim"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// East's takeover in term 4 is ripe at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4.
+func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
+	const s = time.Second
+	fourth := ownership.TermOf(4, pb.East)
+	round := shardTerm{pb.East, 0, fourth.NextRound(pb.East)}
+	for name, c := range map[string]struct {
+		under     ownership.Term
+		firstSent time.Duration
+		rounds    map[shardTerm]time.Duration
+		wrong     bool
+	}{
+		"a round after the answer":   {fourth, 29 * s, map[shardTerm]time.Duration{round: 40 * s}, false},
+		"no round":                   {fourth, 29 * s, map[shardTerm]time.Duration{}, true},
+		"a round of another shard":   {fourth, 29 * s, map[shardTerm]time.Duration{{pb.East, 1, round.term}: 40 * s}, true},
+		"a round of the writer's":    {fourth, 29 * s, map[shardTerm]time.Duration{{pb.West, 0, fourth.NextRound(pb.West)}: 40 * s}, true},
+		"a round before the answer":  {fourth, 29 * s, map[shardTerm]time.Duration{round: 25 * s, {pb.East, 0, round.term.NextRound(pb.East)}: 40 * s}, true},
+		"a round seen a moment late": {fourth, 29 * s, map[shardTerm]time.Duration{round: 30*s + watchEvery}, true},
+		"a replica in an old term":   {ownership.FirstTerm, 29 * s, map[shardTerm]time.Duration{round: 40 * s}, true},
+		"a repeat of an old write":   {fourth, 5 * s, map[shardTerm]time.Duration{round: 40 * s}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "k"}}}
+			answer := &history.Call{Start: 29 * s, End: 30 * s, Region: pb.West, Request: write,
+				Response: &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{Token: "t"}}}}
+			ledger := &pb.ListStrandedResponse{Items: []*pb.StrandedWrite{{Token: "t", Term: 4}}}
+			r := &run{world: sim.NewWorld(1), history: &history.History{}, truth: newTruth()}
+			r.history.Calls = []*history.Call{
+				{Start: c.firstSent, Request: write}, answer,
+				{Start: 50 * s, End: 50 * s, Response: &pb.Response{Body: &pb.Response_ListStranded{ListStranded: ledger}}},
+			}
+			r.ripe, r.entered = map[takeover]time.Duration{{pb.West, 4}: 10 * s}, c.rounds
+			r.entered[shardTerm{pb.West, 0, ownership.FirstTerm}], r.entered[shardTerm{pb.West, 0, fourth}] = s, 20*s
+			r.firstHand = []acknowledgement{{answer, shardTerm{pb.West, 0, c.under}}}
+			if r.checkFences(); (len(r.errs) > 0) != c.wrong {
+				t.Errorf("the check found %v", r.errs)
+			}
+		})
+	}
+}
