@@ -13,8 +13,9 @@ import (
 // leaveOutAReplica returns a node of East that alone has a last write, packed with a dictionary that all have saved. It is
 // down. The others have gone on without it on an operator's word, and the shard has moved away from it.
 func leaveOutAReplica(t *testing.T) (c *cluster, away *node) {
-	c = newClusterOf(t, 4, manualFailover, func(c *core.Config) { c.Shards, c.ReplaceAfter = 1, 10*time.Second })
+	c = newClusterOf(t, 4, manualFailover, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 10*time.Second })
 	c.create("acme", east)
+	c.must(east, put("acme", "lost", scrambled("lost"), ""))
 	for n := range 80 {
 		c.must(east, put("acme", "early", alike("early", n), ""))
 	}
@@ -61,5 +62,36 @@ func TestALeftOutReplicaThatHasMovedAwayFilesItsWritesWithoutAStore(t *testing.T
 	c, away := leaveOutAReplica(t)
 	c.spoilShardZero(away, func(_ string, data []byte) { clear(data) })
 	c.startUnaware(away)
+	c.wantFiledAndGone(away)
+}
+
+func TestALeftOutReplicaFilesItsWritesThoughItHearsOfTheMoveFirst(t *testing.T) {
+	c, away := leaveOutAReplica(t)
+	c.starve(away, machine.TopicRaft)
+	c.startNode(east, away, away.disk)
+	c.Run(time.Second)
+	c.heal()
+	c.wantFiledAndGone(away)
+}
+
+// The replica stays while its leader has damage, since its old keys may yet be of use. That is no reason to avoid its node.
+func TestALeftOutReplicaThatStaysForItsLeadersDamageHoldsNothingUp(t *testing.T) {
+	c, away := leaveOutAReplica(t)
+	for _, n := range c.everyNode() {
+		for _, folder := range []string{storeFolder, logFolder} {
+			c.spoilIn(n, folder, "lost", func([]byte) bool { return true })
+		}
+	}
+	c.eventually("the damage is found", func() bool {
+		c.do(east, get("acme", "lost", ""))
+		return !c.undamaged()
+	})
+	c.startUnaware(away)
+	c.Run(20 * time.Second)
+	equal(c, "the items in the ledger", len(c.ledger(east)), 1)
+	equal(c, "that the replica stays", hasShard(away), true)
+	equal(c, "the nodes that clients avoid", c.avoidedNodes(east), 0)
+
+	c.insist(east, put("acme", "lost", `1`, ""), "")
 	c.wantFiledAndGone(away)
 }

@@ -224,6 +224,18 @@ func (r *run) ready(nodes []*process) error {
 	return nil
 }
 
+// noneLeftBehind fails while a node keeps a replica of a shard that is placed elsewhere. Readiness does not count those.
+func (r *run) noneLeftBehind() error {
+	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
+		for s := range p.core.Copies {
+			if s.MovedAway() {
+				return fmt.Errorf("%s still has a replica of shard %d", p.name, s.ID)
+			}
+		}
+	}
+	return nil
+}
+
 func (r *run) shutDown() {
 	for _, p := range r.processes {
 		if p.machine != nil {

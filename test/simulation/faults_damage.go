@@ -289,6 +289,7 @@ func (r *run) checkRepaired() {
 		r.await("every copy's recovery", r.allReady)
 	}
 	r.await("the repair of all damage", r.allRepaired)
+	r.await("the end of every move", r.noneLeftBehind)
 	r.awaitRest("the restarts")
 }
 

@@ -228,7 +228,7 @@ func (r *run) recover() {
 	r.log.Info("every fault has ended")
 	r.network.calm()
 	r.vouchForSurvivors()
-	if !r.awaitRest("the faults") || !r.await("every copy's recovery", r.allReady) {
+	if !r.awaitRest("the faults") || !r.await("every copy's recovery", r.allReady) || !r.await("the end of every move", r.noneLeftBehind) {
 		return
 	}
 	for _, f := range r.lasting {

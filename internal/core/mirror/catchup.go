@@ -65,10 +65,10 @@ func (mr *Mirror) followCatchUp(now machine.Instant) {
 	mr.forecast.observe(now, missing)
 }
 
-// CatchingUp reports whether any replica on this node is.
+// CatchingUp reports whether any replica that is placed on this node is.
 func (mr *Mirror) CatchingUp() bool {
 	for _, k := range mr.copies {
-		if k.catchingUp() {
+		if k.catchingUp() && !k.shard.MovedAway() {
 			return true
 		}
 	}

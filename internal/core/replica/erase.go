@@ -9,14 +9,14 @@ import (
 
 var errAbandoned = errors.New("the group has left its history behind")
 
-// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go. An
-// empty copy follows it, even if the group is now placed elsewhere. To the other voters that is a wiped disk, and a crash half way leaves an
-// old one; they are ready for both.
+// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.
+// An empty copy follows it. To the other voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
 //
 // The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
 // head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
-// and any of their writes that the group lacks go to the ledger (rescue.go).
+// and any of their writes that the group lacks go to the ledger (rescue.go). All that holds even if the group has moved away:
+// the empty copy then stays until the leader has no more use for it (hearLeader).
 func (g *Group) erase(why string) { g.giveUp(why, true, false) }
 
 // eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.

@@ -191,7 +191,7 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.tendLeadership()
-	case g.unplaced() && g.log.last().index == 0 && !g.log.hasGivenUp():
+	case g.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0:
 		g.eraseKeysToo("it is placed elsewhere")
 		return false
 	case g.leader != nil && !g.leader.up():

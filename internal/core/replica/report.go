@@ -119,7 +119,7 @@ func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 		}
 	case !r.RosterAnnounced:
 		// The others may still need this replica, should the leader die now.
-	case g.unplaced() && !r.Damaged && g.rescued(from.name):
+	case g.unplaced() && g.rescued(from.name) && !r.Damaged:
 		g.eraseKeysToo("it has moved away")
 	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
@@ -127,6 +127,9 @@ func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 		g.publish()
 	}
 }
+
+// MovedAway reports whether the group is placed elsewhere, so that this replica stays only for the others' sake.
+func (g *Group) MovedAway() bool { return g.unplaced() }
 
 func (g *Group) unplaced() bool {
 	return g.placement != nil && !slices.Contains(g.placement, g.host.name)

@@ -65,8 +65,6 @@ func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
 		slices.ContainsFunc(a.TermEnds, func(end *replicapb.Position) bool { return end.Term == p.GetTerm() && end.Index >= p.GetIndex() })
 }
 
-func (l *raftLog) hasGivenUp() bool { return len(keptFor(l.head.Kept, needRescue...)) > 0 }
-
 // rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
 func (g *Group) rescued(leader string) bool {
 	r, stretches := &g.rescue, keptFor(g.log.head.Kept, needRescue...)

@@ -48,7 +48,7 @@ func (r *Router) showsNothing() (nothing bool) {
 		if s.Account().Readable() {
 			return false
 		}
-		nothing = true
+		nothing = nothing || !s.MovedAway()
 	}
 	return nothing
 }
@@ -58,7 +58,7 @@ func (r *Router) showsNothing() (nothing bool) {
 func (r *Router) withholdsAsDeposed() bool {
 	deposed := r.Lease.Standing().Deposed == r.region
 	for s := range r.Copies {
-		if a := s.Account(); (deposed || a.CatchingUp()) && (!a.Readable() || a.Regaining()) {
+		if a := s.Account(); (deposed || a.CatchingUp()) && (!a.Readable() || a.Regaining()) && !s.MovedAway() {
 			return true
 		}
 	}

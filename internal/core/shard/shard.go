@@ -114,6 +114,9 @@ func (s *Shard) Current(now machine.Instant) bool { return s.group.Current(now) 
 // Isolated reports whether this node is cut off from all of the shard's other nodes.
 func (s *Shard) Isolated() bool { return s.group.Isolated() }
 
+// MovedAway reports whether the shard is placed on other nodes. The replica's state then says nothing of its node or its region.
+func (s *Shard) MovedAway() bool { return s.group.MovedAway() }
+
 // SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
 func (s *Shard) SetReturning(returning bool) { s.returning.Store(returning) }
 
