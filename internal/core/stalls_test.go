@@ -11,7 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/machine/sim"
 )
 
-var measureStalls = flag.Bool("stalls", false, "print the table of stalls in journal/a-quicker-takeover.md")
+var measureStalls = flag.Bool("stalls", false, "print the table of stalls in journal/decisions/a-quicker-takeover.md")
 
 // stall is something that stops for a while in a cluster of twelve machines a region. The first three hold the directory.
 type stall struct {

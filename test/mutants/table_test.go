@@ -2,7 +2,7 @@ package mutants
 
 var simulator = catcher{"test/simulation", "TestSeeds"}
 
-// journal/planted-bugs.md says which of these the tests at first missed.
+// journal/findings/planted-bugs.md says which of these the tests at first missed.
 var mutants = []mutant{
 	// The gateway
 	{

@@ -36,7 +36,7 @@ func anchors(text string) (names []string) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, document := range documents("README.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "model/*.md", "test/*.md") {
+	for _, document := range documents("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "model/*.md", "test/*.md") {
 		for _, match := range link.FindAllStringSubmatch(read(t, document), -1) {
 			target, anchor := document, match[2]
 			if match[1] != "" {
@@ -54,8 +54,8 @@ func TestLinksLeadSomewhere(t *testing.T) {
 func TestIndexesListEveryPage(t *testing.T) {
 	for _, folder := range []string{"journal", "docs/runbooks"} {
 		index := read(t, folder+"/README.md")
-		for _, page := range documents(folder + "/*.md") {
-			if name := path.Base(page); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+		for _, page := range documents(folder+"/*.md", folder+"/*/*.md") {
+			if name := strings.TrimPrefix(page, folder+"/"); name != "README.md" && !strings.Contains(index, "]("+name+")") {
 				t.Errorf("%s/README.md does not list %s", folder, name)
 			}
 		}

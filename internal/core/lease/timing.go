@@ -14,13 +14,13 @@ import (
 // know what was granted, such as a new leader or a new life of the witness, waits out the Longest.
 type Length time.Duration
 
-// The lengths that may be set. journal/the-length-of-a-lease.md has the measurements behind them.
+// The lengths that may be set. journal/decisions/the-length-of-a-lease.md has the measurements behind them.
 const (
 	// Shortest still outlasts one election in a directory.
 	Shortest = Length(2 * time.Second)
 	// Longest outlasts two failed ones. Safety rests on it, so it can never be raised on a running cluster.
 	Longest = Length(5 * time.Second)
-	// Default is the longest with which a dead region's tenants are writable within 4.5 s: see journal/a-quicker-takeover.md.
+	// Default is the longest with which a dead region's tenants are writable within 4.5 s: see journal/decisions/a-quicker-takeover.md.
 	Default = Length(3250 * time.Millisecond)
 )
 
