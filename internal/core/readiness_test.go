@@ -71,10 +71,11 @@ func TestANodeThatWakesFromAPauseKnowsThatItIsBehind(t *testing.T) {
 }
 
 // For a moment it believes that it leads, and that its followers are up.
+// It gets no answers to its roll calls either, since those would make it step down before it could take its own word.
 func TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord(t *testing.T) {
 	c := newCluster(t)
 	leader, _, other := c.withAFollower()
-	c.starve(leader, machine.TopicPulse, machine.TopicRaft)
+	c.starve(leader, machine.TopicPulse, machine.TopicRaft, machine.TopicRollCall)
 	c.Run(10 * time.Millisecond) // so that nothing is waiting for it
 	leader.machine.Pause()
 	c.Run(2 * time.Second)
