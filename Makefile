@@ -18,7 +18,7 @@ drill: build
 
 # A minute of the peak, scaled down, on a fresh local cluster with TLS. See docs/benchmark.md.
 bench: SCALE ?= 0.1
-bench: WORKLOAD ?= workloads/short-peak.json
+bench: WORKLOAD ?= benchmarks/workloads/short-peak.json
 bench: BASE_PORT ?= 8100
 bench: build
 	@dir=$$(mktemp -d) && trap 'bin/homeport local down --dir "$$dir" >/dev/null; rm -rf "$$dir"' EXIT && trap 'exit 1' INT TERM && \
@@ -27,10 +27,10 @@ bench: build
 		--json bin/bench.json --raw bin/bench.raw.gz
 
 # Beside aaf5576 (or the commits in BESIDE), the baseline commit and PostgreSQL, on Debian or Ubuntu.
-# For more choices: compare/run -h
+# For more choices: benchmarks/compare/run -h
 compare: ROUNDS ?= 1
 compare:
-	compare/run -rounds $(ROUNDS)
+	benchmarks/compare/run -rounds $(ROUNDS)
 
 ## To change it.
 .PHONY: generate test generated lint unit simulated processes
@@ -38,8 +38,8 @@ compare:
 # Regenerates the Go code of every .proto file.
 generate: OUTPUT := .
 generate:
-	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT)
-	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template buf.gen.nocopy.yaml
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.yaml
+	go tool -modfile=tools/go.mod buf generate --output $(OUTPUT) --template proto/buf.gen.nocopy.yaml
 
 # Runs the five targets below. Needs Go, and a C compiler for the race detector.
 test: generated lint unit simulated processes
@@ -56,8 +56,9 @@ lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 	GOOS=darwin go vet ./cmd/...
 
+# The checkers under test/ start no cluster, so their own tests run here.
 unit:
-	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$' -e '/core$$')
+	go test -race -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v -e /test/ -e '/client$$' -e '/core$$') ./test/audit ./test/history/...
 
 # The core's stories on simulated machines, a few random runs, and every seed that ever failed. Each has one
 # thread, so there is no race to detect.
@@ -66,7 +67,7 @@ simulated:
 
 # Tests on clusters of real processes, as the client's examples are too. They queue for cores among themselves: see test/harness.
 processes:
-	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v /simulation)
+	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /simulation -e /test/audit -e /test/history)
 
 ## To attack it harder. See docs/testing.md.
 .PHONY: simulate simulate-load torture audit mutants fuzz model schemathesis alerts
@@ -100,9 +101,9 @@ torture:
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
 audit: BASE_PORT ?= 8100
 audit: build
-	go build -o bin/audit ./audit
-	audit/run witness $(BASE_PORT)
-	audit/run two-sites $(BASE_PORT)
+	go build -o bin/audit ./test/audit
+	test/audit/run witness $(BASE_PORT)
+	test/audit/run two-sites $(BASE_PORT)
 
 # Plants one bug at a time, and demands that a test catches each.
 mutants:
@@ -111,7 +112,7 @@ mutants:
 # Runs every fuzz target in turn. Commit an input that fails: from then on it runs with the tests.
 fuzz: FUZZTIME ?= 10s
 fuzz:
-	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal | while IFS=: read -r file declaration; do \
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' client cmd internal test/history | while IFS=: read -r file declaration; do \
 		echo "$$file: $${declaration#func }"; \
 		go test "./$$(dirname "$$file")" -run '^$$' -fuzz "^$${declaration#func }\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit 1; \
 	done

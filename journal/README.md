@@ -5,7 +5,7 @@ A [finding](#findings) records what a test, a measurement or a review showed, an
 
 An entry describes the day on which it was written, in [the words of that day](#old-words-and-new); [docs/](../docs) says what is true now.
 An entry that has been superseded says so under its date. *The starting design* is the
-sketch that we began from, and *the peak* is [workloads/peak.json](../workloads/peak.json).
+sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](../benchmarks/workloads/peak.json).
 
 ## Decisions
 

@@ -6,7 +6,7 @@
 // is higher than any that it included. The exception is two rivals that had both been down, which nothing can order.
 // After a false vouch, that doubt comes as soon as the regions meet.
 //
-// doubts.pml turns doubts into epochs. The code is in internal/core/lease/doubt.go.
+// doubts.pml turns doubts into epochs. The code is in internal/core/region/lease/doubt.go.
 
 #include "rules.h"
 

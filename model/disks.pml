@@ -1,7 +1,7 @@
 // One Raft group of three, whose copies restart, one of them from an old or an empty disk.
 //
 // Promise: no term has two leaders, what was committed is never replaced, and a copy that answers
-// clients has all that was committed before it started. The code is in internal/core/replica.
+// clients has all that was committed before it started. The code is in internal/core/raft/replica.
 //
 // A copy may do without one of the others if it and the third are both proved to have forgotten nothing.
 // The watermark proves that after a restart of the process, and nothing does after a power loss.

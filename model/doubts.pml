@@ -3,7 +3,7 @@
 //
 // Promise: no write is acknowledged under a lower epoch than an earlier one.
 //
-// The code is in internal/core/lease/doubt.go and internal/core/shard/raise.go.
+// The code is in internal/core/region/lease/doubt.go and internal/core/shard/raise.go.
 
 #include "rules.h"
 

@@ -4,7 +4,7 @@
 // Promise: what the heirs have acknowledged is never replaced, and nor is that write if the word is true.
 //
 // A log is a set of entries. The new era may use terms again, so once A is in it, A's log can win any election
-// unless it is a prefix of another. The code is in internal/core/replica/era.go.
+// unless it is a prefix of another. The code is in internal/core/raft/replica/era.go.
 
 #include "rules.h"
 

@@ -44,7 +44,7 @@ byte incarnations;
 #define Yields(s, r, to)   (Keeps(yields) && s.term >= to.term && s.phase == sound && CutOpen(s, r) && to.phase == sound && Behind(s, to) && !Behind(to, s))
 #define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
 
-// Account.Meet, of internal/core/ownership.
+// Account.Meet, of internal/core/shard/ownership.
 mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver }
 
 #define Confirm     (me.waiting && !Reseeding(me) -> confirm : carryOn)

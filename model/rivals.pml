@@ -4,7 +4,7 @@
 // Promise: once the replicas agree and owe nothing, a Lossy Restart has followed every acknowledged write that is gone.
 //
 // Events are numbered in the order in which they happen, and a log is the set of those that it has committed. Terms are
-// left out: any history may be the one that Raft prefers. The code is in internal/core/replica, lineage.go and rival.go.
+// left out: any history may be the one that Raft prefers. The code is in internal/core/raft/replica, lineage.go and rival.go.
 
 #include "rules.h"
 

@@ -1,5 +1,5 @@
 // One shard in each region, with one tenant: what log.pml and reseed.pml share. The names are those
-// of internal/core/ownership and internal/core/shard. Each step is one Raft commit, so a crash between two
+// of internal/core/shard/ownership and internal/core/shard. Each step is one Raft commit, so a crash between two
 // steps changes nothing, and a cut is a step that is put off.
 
 #define ENTRIES 12

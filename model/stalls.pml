@@ -5,7 +5,7 @@
 // it is taken over once nothing has run for SHORT, or the directory has not for LONG.
 //
 // This is about service only. clocks.pml and votes.pml show that a takeover is safe whenever it is asked for, with leases
-// of any length. The code is Length.Lost in internal/core/lease/timing.go.
+// of any length. The code is Length.Lost in internal/core/region/lease/timing.go.
 
 #include "rules.h"
 

@@ -6,7 +6,7 @@
 //
 // Events are numbered in the order in which they happen, and a log is the set of those that it has committed, so the
 // better of two logs is the greater number. A run ends at its first loss: rivals.pml has what follows, and disks.pml has
-// Raft's terms and votes. The code is in internal/core/replica: absent.go, watermark.go, erase.go and lineage.go.
+// Raft's terms and votes. The code is in internal/core/raft/replica: absent.go, watermark.go, erase.go and lineage.go.
 
 #include "rules.h"
 

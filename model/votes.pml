@@ -4,7 +4,7 @@
 // Promise: no region holds a lease under a reign that the other has taken over from.
 //
 // Any step may be put off for ever, so cuts need no modelling. The witness votes whenever it is
-// asked, which covers an operator's order. The code is in internal/core/lease and internal/core/witness.
+// asked, which covers an operator's order. The code is in internal/core/region/lease and internal/core/region/witness.
 
 #include "rules.h"
 

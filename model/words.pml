@@ -6,8 +6,8 @@
 // A word is true if the other region stays down until the survivor's wait has ended. The witness counts as stopped if
 // it has restarted since that region went down. One that is dead is the same as a new life that has yet to hear anything.
 //
-// votes.pml has attempts, late asks and old disks, and lives.pml has overlapping lives. The code is in internal/core/lease
-// and internal/core/witness.
+// votes.pml has attempts, late asks and old disks, and lives.pml has overlapping lives. The code is in internal/core/region/lease
+// and internal/core/region/witness.
 
 #include "rules.h"
 

@@ -36,7 +36,7 @@ func benchCommand() *cobra.Command {
 		Long: `Bench loads whatever of a workload's data is missing, runs its phases open-loop, and then reads
 back everything that it wrote. It exits non-zero if an answer was wrong, a write was lost, or the
 regions ended up different. docs/benchmark.md describes the workloads and the figures.`,
-		Example: `  homeport bench --cluster .homeport/cluster.json --workload workloads/peak.json --scale 0.1
+		Example: `  homeport bench --cluster .homeport/cluster.json --workload benchmarks/workloads/peak.json --scale 0.1
 
   # On each of four machines, with i from 0 to 3 and one time T for all:
   homeport bench --cluster cluster.json --workload peak.json --part $i/4 --load-only

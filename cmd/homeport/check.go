@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/test/history"
 )
 
 func checkCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/directory"
-	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node"
 	"tidewell.dev/homeport/internal/system/memory"

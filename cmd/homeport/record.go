@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/clusterfile"
-	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/history/recorder"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+	"tidewell.dev/homeport/test/history/recorder"
 )
 
 type recording struct {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

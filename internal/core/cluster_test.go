@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/replica"
-	"tidewell.dev/homeport/internal/core/witness"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"

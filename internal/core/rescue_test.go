@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/machine/sim"
 )
 

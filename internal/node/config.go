@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
-	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/system/memory"
 	pb "tidewell.dev/homeport/proto/homeportv1"

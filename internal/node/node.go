@@ -18,8 +18,8 @@ import (
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/core/lease"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"

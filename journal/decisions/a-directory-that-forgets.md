@@ -6,7 +6,7 @@
 that are placed elsewhere. So a stale placement is not a stale hint: it can make a second group. And
 the directory's own disks can be lost or old like any others.
 
-**The rules** are in the package comment of `internal/core/directory`. In short: a chart from disk finds
+**The rules** are in the package comment of `internal/core/region/directory`. In short: a chart from disk finds
 nodes and places nothing; a node obeys only a leader that passed a quorum read after the node asked;
 and a directory that restarted doubts every placement until the nodes have shown where each group
 is. A new region, a wiped one, a lost directory and an old one all take that one path.

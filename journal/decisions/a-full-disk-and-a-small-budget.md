@@ -32,7 +32,7 @@ Not done: a node that is only *nearly* full still leads, and refuses writes that
 
 ## The least budget
 
-An audit's node with `--memory 128MiB` peaked at 260 MiB resident. We ran `audit/run witness` at 600 calls a second, with a mean of 8 KB of padding, 48 shards and
+An audit's node with `--memory 128MiB` peaked at 260 MiB resident. We ran `test/audit/run witness` at 600 calls a second, with a mean of 8 KB of padding, 48 shards and
 two threads a node, and took heap profiles at the peaks. There was no leak. The budget had been divided as if nothing had a fixed size:
 
 | At 128 MiB | MiB |

@@ -51,7 +51,7 @@ Since `0c1cb09` only a replica that declines sends a read to the leader. `intern
 
 ## On six cores, with Pebble
 
-`scripts/pinned 0-5 workloads/six-cores.json`
+`scripts/pinned 0-5 benchmarks/workloads/six-cores.json`
 
 Other clusters ran on the machine's other cores, and on the same disk. The aims are 0.01% missed in every phase, a wait of 1.5 s at most for a read, and normal lag in 45 s.
 

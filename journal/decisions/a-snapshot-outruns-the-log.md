@@ -20,7 +20,7 @@ took 33 to 42 s. The log had moved on by then, so another began.
 
 The last is how a concurrent garbage collector is paced. For each byte that the log grows by, the sender owes two bytes of snapshot, or more if that is needed to finish within half of the budget.
 Chunks are sent one at a time, so a sender that owes sends larger ones. The budget is the size of the node's replicas, since a longer log is worth less than a new snapshot. It is cut to half of the disk's spare room,
-and to a quarter of the store's memory for the log's index ([retain.go](../../internal/core/replica/retain.go)).
+and to a quarter of the store's memory for the log's index ([retain.go](../../internal/core/raft/replica/retain.go)).
 
 What remains is a condition that no design escapes without slowing the writes: the follower must take bytes faster than clients write them. One that cannot stays behind, and [says so](ready-means-current.md).
 
@@ -39,7 +39,7 @@ A lost reply to the last chunk used to cost a whole second snapshot. The leader 
 
 ## What buyers got
 
-Both regions and the generator shared four cores of a busy machine, so the latencies are noisy: steady write p99 was 16 to 82 ms from run to run. The load is that of `workloads/node-returns.json`. One node was away for 15 s.
+Both regions and the generator shared four cores of a busy machine, so the latencies are noisy: steady write p99 was 16 to 82 ms from run to run. The load is that of `benchmarks/workloads/node-returns.json`. One node was away for 15 s.
 A minute later the other two were stopped for 10 s each, in turn, each as soon as the last one's `/readyz` said 200. One run each.
 
 | The node was paused | Before (`7ec03c9`) | After |
@@ -61,7 +61,7 @@ The 131 ms come from the ten seconds in which the follower applied its backlog, 
 A second run after the change, on a busier machine, was ready after 34 s with one snapshot, and missed nothing. Write p99 was 42 ms at first, 52 in the minute of the return, and 101 in that of the restarts.
 With 48 shards, each needed exactly one snapshot, though leadership moved meanwhile. That run took 90 s and missed up to 1.8% of its operations, but the machine was overloaded threefold by other work, so we draw nothing from its times.
 
-`SHARDS=1 MEMORY=512MiB scripts/pinned 0-3 workloads/node-returns.json` plays the story of the pause, with restarts at fixed times.
+`SHARDS=1 MEMORY=512MiB scripts/pinned 0-3 benchmarks/workloads/node-returns.json` plays the story of the pause, with restarts at fixed times.
 
 Our first attempt to reproduce the fault failed: with documents of 400 bytes the log covered 15 s, and after 30 s one snapshot happened to be enough.
 
@@ -76,7 +76,7 @@ A snapshot is written beside the replica that it replaces. If both did not fit, 
 | **Rehearse, and then erase** | Chosen |
 
 The receiver takes the whole snapshot once and keeps none of it. That proves that the sender can read every record. If all the other voters are then current, it erases its old replica and takes the snapshot again
-([snapshot_room.go](../../internal/core/replica/snapshot_room.go)). It costs a second transfer, and only on such a disk. A snapshot that would not fit even so is refused, with a warning, and no longer fills the disk.
+([snapshot_room.go](../../internal/core/raft/replica/snapshot_room.go)). It costs a second transfer, and only on such a disk. A snapshot that would not fit even so is refused, with a warning, and no longer fills the disk.
 
 ## Deletes on a full disk
 
@@ -91,6 +91,6 @@ with either, deleting 4% of a shard frees nothing.
 
 **Letting every delete through was not safe.** The test on real processes passed at first, and then, on a busy machine, its deletes stopped a node. A delete takes room before it frees any, since its undo holds the
 record until the other region has the delete. Here 23 MiB of records were deleted within half a second, with 16 MiB of room. Deletes on a full disk now wait their turn, at a pace that would use the remaining
-room in 8 s ([fulldisk.go](../../internal/core/router/fulldisk.go)). With 512 MiB left that is 64 MiB of records a second. One that cannot start in its time is `overloaded`, like any write that finds no turn.
+room in 8 s ([fulldisk.go](../../internal/core/frontdoor/router/fulldisk.go)). With 512 MiB left that is 64 MiB of records a second. One that cannot start in its time is `overloaded`, like any write that finds no turn.
 
 During a cut a delete frees nothing, since the undo stays. It is still accepted, and its log entry takes a little of the disk's last sixteenth. The pace slows that but does not end it, so millions of deletes in one cut could still fill the disk.

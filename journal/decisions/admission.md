@@ -8,7 +8,7 @@
 witness. The API bounded *how many* writes were inside, 8,192 a node, and all went straight into Raft. That was seconds of work, and every step of the
 directory's quorum read waited behind it, for a turn among 48 shards. The same queue made one tenant's flood everybody's wait.
 
-**The design.** What is proposed can be neither reordered nor refused, so little is, and the rest waits at the leader (`internal/core/admission`).
+**The design.** What is proposed can be neither reordered nor refused, so little is, and the rest waits at the leader (`internal/core/raft/admission`).
 
 - The window is 40 ms of the node's recent throughput. A count cannot suit both two cores and thirty-two.
 - Tenants take turns. A write may wait 500 ms, which rides out a stall; once the line has stood that long, 40 ms. Shedding is from the front:
@@ -40,7 +40,7 @@ So fewer writes are served than before when reads take the processors: every hop
 [API's gates](shedding-load.md). `test/overload` floods a region during a cut; on 5628e87 it ends in a takeover.
 
 **Moves were the same problem.** A failback proposed in all 48 shards at once, and each tenant's pause included every other shard's move, in both regions. Moves now wait
-for spare capacity. On one core a node, the p99 pause of 20,000 tenants fell from 444 and 713 ms to 262 and 311 ms; on two, `workloads/storm.json` gave 147 ms, and 2.2 s in all.
+for spare capacity. On one core a node, the p99 pause of 20,000 tenants fell from 444 and 713 ms to 262 and 311 ms; on two, `benchmarks/workloads/storm.json` gave 147 ms, and 2.2 s in all.
 
 **Bulk commits were slowed by a later change.** Tenants' excess starts from a resting pace, which is each node's own. When [one node came to lead a whole cell](one-leader-a-cell.md),
 a cell had one such pace where it had had three, and commits of 500 records left 60 ms apart. We saw it only on running that shape again: write p99 140 to 166 ms, where `2e9b7ee` gave 94 to 99.

@@ -4,7 +4,7 @@
 
 **The problem.** With no skew, Pebble's gets were 17% of a node's CPU and its compactions 18%. Its caches took so much memory that the
 records did not fit the kernel's. We need little of what it pays for: Raft has the log, [the layers](no-memtable.md) are the memtable, and changes
-arrive sorted and in bulk. This entry is about the design of [our own store](../../internal/core/engine/segments), which was then [tried against one on bbolt](the-store.md).
+arrive sorted and in bulk. This entry is about the design of [our own store](../../internal/core/storage/segments), which was then [tried against one on bbolt](the-store.md).
 
 Values are written once, to segments. An ordered index says where they are. The hard part is the index, which must be larger than memory
 when it has to be, and ready at a restart.
@@ -35,7 +35,7 @@ Logs need none of this. Each large table's values get their own segments, and th
 
 ## What it costs
 
-`go test ./internal/core/engine/segments -run '^$' -bench Shapes -benchtime 1x`, one run each on a busy machine. CPU in µs, with no skew. A write includes
+`go test ./internal/core/storage/segments -run '^$' -bench Shapes -benchtime 1x`, one run each on a busy machine. CPU in µs, with no skew. A write includes
 its log entry, its idempotency record, the read of its old version, and compaction.
 
 | | Get | List of 20; backward | Write | Bytes written | Disk loaded; churned, MiB | To open, s |

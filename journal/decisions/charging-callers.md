@@ -55,7 +55,7 @@ Medians hardly move. The p99 is still up to eighteen times the quiet one, and we
 
 ## The main job
 
-b0c7041 against the same with this change (3ca0901 and 0a2ff11), in turn on a quiet machine: `scripts/pinned 0-11 workloads/short-peak.json --scale 0.2`, cut to 20 s and 40 records a tenant.
+b0c7041 against the same with this change (3ca0901 and 0a2ff11), in turn on a quiet machine: `scripts/pinned 0-11 benchmarks/workloads/short-peak.json --scale 0.2`, cut to 20 s and 40 records a tenant.
 
 | | Before | After |
 |---|---|---|

@@ -92,7 +92,7 @@ We ran the review's cases again on real processes, three nodes a region. These w
 | One entry on East's three and another on West's three | 20 | 20 |
 | A shard's manifests on East's three, in a cut | 50 | 50 |
 
-`go test ./internal/core/replica -run TestRandomLostEntries -seeds 1000` damages the same entries in every log, amid crashes and moves. Values were rescued in 197 of the runs, none was both rescued and in force, and no other was lost.
+`go test ./internal/core/raft/replica -run TestRandomLostEntries -seeds 1000` damages the same entries in every log, amid crashes and moves. Values were rescued in 197 of the runs, none was both rescued and in force, and no other was lost.
 
 Of 1,350 fresh seeds with damaged disks, run as this was built (`make simulate FROM=1030000000 SEEDS=750` and `FROM=1030001000 SEEDS=600`), one failed. In 1030000520 a replica returned after an operator's false word and filed writes that the others had lost,
 and the checker did not yet know such items. A seed takes another course whenever the code changes, so seed 1021005554 could not be replayed. `TestEntriesBeyondAGapOutliveTheirSegmentsAndTheirProcess` tells a story like it, and failed before.

@@ -26,7 +26,7 @@ the last term in which its region was deposed.
 
 ## Can the tests fail?
 
-We broke 14 rules, one at a time, and ran `go test ./internal/core/lease ./internal/core/witness`.
+We broke 14 rules, one at a time, and ran `go test ./internal/core/region/lease ./internal/core/region/witness`.
 
 | Broken | Tests that failed |
 |---|---|

@@ -13,7 +13,7 @@ and one read in fifty is a list.
 
 ## What was chosen
 
-A copy's changes go into a hash table ([keyspace](../../internal/core/keyspace)). New keys are sorted 2,048 at a time, off the loop,
+A copy's changes go into a hash table ([keyspace](../../internal/core/storage)). New keys are sorted 2,048 at a time, off the loop,
 and a list looks through the few that are not. When a node holds 64 MiB of changes, the copy with the most writes them as
 tables, which Pebble ingests. Nothing else ever writes to Pebble.
 

@@ -24,8 +24,8 @@ leaders, and the twin cell had three links. Wider gaps only trade those costs fo
 | **One leader, rounds of 2 ms** | **6.6 / 21.4; 6.9 / 23.4** | **11.3; 9.5** | **2,950** | **430** | **0.74** |
 | One leader, rounds of 3 ms | 7.0 / 24.3 | 10.2 | 2,730 | 320 | 0.80 |
 
-- [Placement](../../internal/core/placement/spread.go) gives a cell's shards to the node that already leads most of them.
-- The gap moved from each link to the proposals, as [rounds](../../internal/core/replica/round.go). An acknowledgement used to wait for its
+- [Placement](../../internal/core/region/placement/spread.go) gives a cell's shards to the node that already leads most of them.
+- The gap moved from each link to the proposals, as [rounds](../../internal/core/raft/replica/round.go). An acknowledgement used to wait for its
   link's gap, a millisecond of every commit.
 - [The client](../../client/speed.go) reads from the followers, unless the leader is much quicker. So a write rarely queues behind reads at its leader.
 

@@ -28,7 +28,7 @@ memtables and the cache uncompressed.
 ## Packing at the leader
 
 So the leader packs each document, and everything after holds those bytes. A 500-byte document needs a
-dictionary. `go test ./internal/core/packing -run - -bench Packing`, trained on 128 documents:
+dictionary. `go test ./internal/core/storage/compression -run - -bench Packing`, trained on 128 documents:
 
 | | Orders: ratio | Pack; unpack, us | Indented prose: ratio | Pack; unpack, us |
 |---|---|---|---|---|

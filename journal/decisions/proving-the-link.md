@@ -23,7 +23,7 @@ proposed. The tenants are written all the while.
 
 ## The pause
 
-`workloads/storm.json` with shorter phases, 48 shards on six cores, the two commits alternately. The machine was busy with other work, so this shows only that the
+`benchmarks/workloads/storm.json` with shorter phases, 48 shards on six cores, the two commits alternately. The machine was busy with other work, so this shows only that the
 pause has not plainly grown. The failback as a whole takes two more round trips.
 
 | 20,000 tenants go home | Pause at p50 | At p99 | The whole failback |

@@ -11,7 +11,7 @@ We built both. In `54bd80a` the log is keys in the store, and a sync is a sync o
 `7fcf8af`, which removed that, all groups append to checksummed segments that are written over when
 they are retired; Pebble has no log, and state machines apply again after a crash.
 
-`go test ./internal/core/replica -run - -bench Writes/6000 -benchtime 180000x`: three nodes in one process,
+`go test ./internal/core/raft/replica -run - -bench Writes/6000 -benchtime 180000x`: three nodes in one process,
 on the real disk, 6,000 writes a second of 500 bytes for 30 s. The two versions ran at the same time, three
 times, on a 32-core machine with a load average of 130. So the waits compare the two, and say nothing else.
 

@@ -27,7 +27,7 @@ Only the last was built. The others each fail one of those stories on paper.
 
 ## The rule
 
-A replica is **current** while it can prove that it has applied all that its group had committed 3 s ago ([current.go](../../internal/core/replica/current.go)).
+A replica is **current** while it can prove that it has applied all that its group had committed 3 s ago ([current.go](../../internal/core/raft/replica/current.go)).
 The proof is Raft's quorum read, made continuously on the pulses that nodes exchange anyway, so it adds no message. It yields an instant on the node's own clock, and each user compares that with the clock.
 No code has to run for a replica to stop being current. That is what covers a pause, and the cases that nobody has thought of.
 

@@ -28,7 +28,7 @@ The third needs the checksum to outlive the value, so it moved from behind the v
 identifiers apart from data for the same reason. It also needs the index to survive, and no other replica has the same index. So the index and the
 manifest are kept twice on each disk, as ZFS keeps its metadata. That also covers values of 64 bytes or less, which lie in the index.
 
-That is not cheap. These are from `go test ./internal/core/engine/segments -run none -bench Shapes -benchtime 1x -scale 0.15`, before and after.
+That is not cheap. These are from `go test ./internal/core/storage/segments -run none -bench Shapes -benchtime 1x -scale 0.15`, before and after.
 The machine was busy, so its timings showed nothing beyond their noise, and are left out.
 
 | Shape | Bytes written for a write | MiB on disk once loaded |
@@ -100,7 +100,7 @@ searched for, and so is an erased one until its successor is ready. Both come ou
 
 `TestRandomDamage` was wrong too. It spared one node for each value, but that node might never have had it, and no system can save a value from damage that nobody
 notices until the last sound copy has been trimmed. In that case it now damages the second store only while that node's log has the value, and has the node read it. All of seeds 1 to 2,000 pass
-(`go test ./internal/core/replica -run TestRandomDamage -seeds 2000`). The simulator's fault now flips up to 40 records a node, whether or not three stores have them, and does not wait for the last flips to be found.
+(`go test ./internal/core/raft/replica -run TestRandomDamage -seeds 2000`). The simulator's fault now flips up to 40 records a node, whether or not three stores have them, and does not wait for the last flips to be found.
 700 seeds passed with that (`make simulate FROM=1000010001 SEEDS=300` and `FROM=1000020001 SEEDS=400`).
 
 ## Shards that never came to rest

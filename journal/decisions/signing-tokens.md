@@ -28,7 +28,7 @@ traffic on the link. Seed 7100507, the one failure in 1,500, showed a client bei
 
 ## What it costs
 
-`go test ./internal/core/ownership -bench Token`, on a quiet machine, 8833294 and c63a95b alternately. Nanoseconds, three runs each:
+`go test ./internal/core/shard/ownership -bench Token`, on a quiet machine, 8833294 and c63a95b alternately. Nanoseconds, three runs each:
 
 | | Before | With SipHash-2-4 |
 |---|---|---|

@@ -42,7 +42,7 @@ tenants nothing. It costs an *ordered* takeover of a live region 5.25 s.
 
 ## On real processes
 
-`homeport bench --cluster D/cluster.json --workload workloads/storm.json`, on `homeport local up` with three nodes a region, on one
+`homeport bench --cluster D/cluster.json --workload benchmarks/workloads/storm.json`, on `homeport local up` with three nodes a region, on one
 shared and busy 32-core machine:
 
 | Three runs, no wrong answer in any | 1 | 2 | 3 |

@@ -14,7 +14,7 @@ The simulator now fails a run in which a node that has started touches a file on
 |---|---|
 | Whatever applying an entry reads, and the workers that applied in parallel | A worker applies, and the loop goes on |
 | Checkpoints, once four times their share of memory was unsaved | The shards that hold that memory apply nothing until it is freed. Their writes wait in admission, and are refused if they wait too long |
-| Undo records before a checkpoint or a snapshot; loading a snapshot's tenants | The same worker, in turn with applying ([busy.go](../../internal/core/replica/busy.go)) |
+| Undo records before a checkpoint or a snapshot; loading a snapshot's tenants | The same worker, in turn with applying ([busy.go](../../internal/core/raft/replica/busy.go)) |
 | Old entries of the log, for a follower that is behind | Raft is told that there are none, a worker reads them, and a heartbeat makes Raft ask again |
 | An idempotency key during a cut, a page of the audit trail, a shard's dictionary | Workers. Only the simulator found the last |
 | Its own log lines, if the file or the pipe was stuck | It waits 10 ms at most. A megabyte of lines is queued, and later ones are dropped and counted |
@@ -52,7 +52,7 @@ A tenant could also have any number of dictionaries trained, and each stayed in 
 ## Checkpoints beyond memory
 
 A checkpoint read each page's blocks when it came to that page, one after another. It now first asks the kernel for all of them, which needs no threads and no memory of ours.
-With a cold index of a million keys, a checkpoint of a thousand took 169 to 198 ms before and 34 to 45 ms after, in three runs each of `go test ./internal/core/engine/segments -run NONE -bench ColdCheckpoint -benchtime 10x`.
+With a cold index of a million keys, a checkpoint of a thousand took 169 to 198 ms before and 34 to 45 ms after, in three runs each of `go test ./internal/core/storage/segments -run NONE -bench ColdCheckpoint -benchtime 10x`.
 
 A page was rewritten once its deltas had cost as much as its base. A deletion is shorter than the entry that it hides, so after deleting all of 20,000 keys, all 625 pages were still there. A page is now also rewritten when half its keys are deleted.
 

@@ -6,7 +6,7 @@
 29-36 ms with little skew, and to 500 ms with one region alone, where Pebble's gets and scans took 43% of a node's CPU. Measured alone, both bbolt
 and an index over append-only segments had needed about a quarter of Pebble's CPU for a read. Neither had been tried short of memory, or through a crash.
 
-So we put [one interface](../../internal/core/engine/engine.go) beneath the layers, moved Pebble behind it, and built both. We meant to keep the library if
+So we put [one interface](../../internal/core/storage/engine/engine.go) beneath the layers, moved Pebble behind it, and built both. We meant to keep the library if
 they were close. **We kept [our own](an-index-over-segments.md).** All three are in `225c0cc`, where `homeport node --store pebble|bolt|segments` chooses.
 
 ## What bbolt was given
@@ -25,7 +25,7 @@ We did not measure these one by one.
 ## Alone
 
 `go test ./internal/system/btree -run '^$' -bench Shapes/orders -benchtime 1x -scale 0.2 -churn 0.15` at `225c0cc`, and likewise for each shape and for
-`internal/core/engine/lsm` and `segments`. The ranges are of six runs at `5753c7e`, with all fifteen processes side by side on an otherwise idle 32-core machine, two
+`internal/core/storage/engine/lsm` and `segments`. The ranges are of six runs at `5753c7e`, with all fifteen processes side by side on an otherwise idle 32-core machine, two
 threads each. CPU is in µs, with no skew and no cache of records. A write includes its log entry, its idempotency record and the read of its old version.
 
 | Shape | Engine | Get | List of 20 | Backward | Write | Bytes a write | Disk, MiB | Resident, MiB |
@@ -83,7 +83,7 @@ Our run of Pebble on bbolt's machines was not finished, so this table has no col
 
 ## At full size
 
-`workloads/peak-and-uniform.json` on 24 two-core machines, after the choice was made. Each row is one set of machines, on which segments ran first and the other half an hour later.
+`benchmarks/workloads/peak-and-uniform.json` on 24 two-core machines, after the choice was made. Each row is one set of machines, on which segments ran first and the other half an hour later.
 bbolt and segments are both of `a23119c`, with the cache of records in front. Pebble is `aaf5576`, so it also lacks that day's other changes.
 
 | Write p99; read p99; cores | The peak: segments | The other | No skew: segments | The other |
@@ -111,7 +111,7 @@ With one region alone, segments missed nothing in six runs, with a write p99 of 
 
 ## Attacking the winner
 
-Someone who had not written it wrote [the attacks](../../internal/core/engine/segments/trial_faults_test.go): a failure at each operation on the disk in turn, with torn writes, followed by a restart
+Someone who had not written it wrote [the attacks](../../internal/core/storage/segments/trial_faults_test.go): a failure at each operation on the disk in turn, with torn writes, followed by a restart
 and by a power loss; seven kinds of damage, with saves and compactions over it; views that race with both; and a count of bytes and open files. They found no wrong answer in twenty
 times their usual seeds (`-run Faults -effort 20`). They found one bug: a compaction that met a full disk kept its new segments, and tried again every second.
 Reading the code found one claim too strong: a deleted value leaves the disk within a day, but its key may take two.

@@ -9,7 +9,7 @@ node that syncs its log all the time seldom is.
 
 ## What was tried
 
-Prototypes, each run once for six seconds of [traffic.json](../../compare/trials/traffic.json) on a quiet machine. Runs of one
+Prototypes, each run once for six seconds of [traffic.json](../../benchmarks/compare/trials/traffic.json) on a quiet machine. Runs of one
 build differ by up to 15%. The last column includes the generator and the kernel's own threads, to catch work that only moves.
 
 | | µs an operation | Write p99, ms | Switches a second | Whole machine, cores |

@@ -44,7 +44,7 @@ Our guess was that two revivers would collide, but both need a majority of the s
 replica, and compared logs among themselves before it had revived the group. Their doubts were therefore of terms 1 and 2. The reviver sent them its history and lost the lead, and a Restart of term 4
 in that history settled those doubts. Nobody reported the loss. Either of the two new rules breaks that run. The second is for a later reviver with a later term; we have only argued that case, and no test needs it.
 
-`go test ./internal/core/replica -run 'TwoReplicasLeft|OnTrueWords' -seeds 2000` failed one run of each kind before these mends, and none after.
+`go test ./internal/core/raft/replica -run 'TwoReplicasLeft|OnTrueWords' -seeds 2000` failed one run of each kind before these mends, and none after.
 
 ## The two seeds
 

@@ -38,7 +38,7 @@ The cost is that a balancer loses two nodes for one bad link. Both still serve w
 ## A report that a crash dropped
 
 A replica that gave up a rival history owed the group a report of that loss, in memory. The debt is now in the head of its log, from before the first entry is dropped
-until a lossy `Restart` has been applied ([rival.go](../../internal/core/replica/rival.go)). `TestARivalHistoryIsReportedThoughItsNodeCrashes` cuts the power at intervals from the rival's return to that moment.
+until a lossy `Restart` has been applied ([rival.go](../../internal/core/raft/replica/rival.go)). `TestARivalHistoryIsReportedThoughItsNodeCrashes` cuts the power at intervals from the rival's return to that moment.
 
 We considered keeping the rival's log until the report was committed. But the group may need that node for its quorum, and would then never commit it.
 
@@ -47,7 +47,7 @@ We considered keeping the rival's log until the report was committed. But the gr
 If all voters lost their disks just after a move, the replica that had moved away kept them from founding the group again. So does a learner that has yet to join, which we had not known.
 
 The obvious mend is to ignore that replica, found the group empty, and erase it. That destroys the region's only copy. Instead it appends a roster that makes it a voter,
-and the group recovers as from any loss of disks, with that replica's data and a listed loss ([revive.go](../../internal/core/replica/revive.go)).
+and the group recovers as from any loss of disks, with that replica's data and a listed loss ([revive.go](../../internal/core/raft/replica/revive.go)).
 
 Empty voters do not know where the group used to be. So if all three compare logs before the replica that left has reached them, they still found the group afresh, list a loss, and it is erased.
 

@@ -12,7 +12,7 @@ with a shared disk. Memory and counts can be trusted. Times are worse than a qui
 the process and its page cache together. It had given a write p99 of 3.7 s at 4,000 updates a second, and at 8,000 half of them failed.
 
 ```sh
-MEMORY=512MiB MACHINE_MIB=896 NODES=1 scripts/pinned 0-3 workloads/beyond-memory.json
+MEMORY=512MiB MACHINE_MIB=896 NODES=1 scripts/pinned 0-3 benchmarks/workloads/beyond-memory.json
 ```
 
 We used no memory cgroup. [scripts/evict](../../scripts/evict/main.go) drops a node's cached pages at random, four times a second, until they and the process fit. So the node does read from the disk
@@ -42,7 +42,7 @@ Reading was 30% of a node's processor time. Smaller pages for long keys are the 
 Every tenant's row was in memory, at about 240 bytes. A limit refused creations beyond a sixth of the budget, some 180,000 for one credential. We lifted the limit to see what it was hiding.
 
 ```sh
-MEMORY=512MiB SHARDS=48 NODES=1 scripts/pinned 0-3 workloads/million-tenants.json
+MEMORY=512MiB SHARDS=48 NODES=1 scripts/pinned 0-3 benchmarks/workloads/million-tenants.json
 ```
 
 In our runs each node had two cores, and the traffic went to 100,000 of the million.
@@ -71,7 +71,7 @@ The rows were already stored. Until a shard first evicts one, a miss means that 
 a row themselves. The loop is told that the row is not cached, and queues a read in the payer's turn. A fetch is not counted in what a command has read, since replicas must agree on that.
 
 **The takeover.** It hands over all of a shard's tenants in one entry, and writes a row, a history and a watch for each. All 48 shards did so at the same moment. A shard now declares the most that one entry can need,
-and those that need more than an even share [take turns](../../internal/core/replica/largejobs.go). With 40,000 tenants on nodes of 512 MiB or more, none does.
+and those that need more than an even share [take turns](../../internal/core/raft/replica/largejobs.go). With 40,000 tenants on nodes of 512 MiB or more, none does.
 
 **The digest.** It kept a map of all of a shard's tenants, for sixteen shards at once. That took the most that a node held from 461 to 562 MiB, and it now goes a thousand tenants at a time. Sixteen scans at once also starved the loop: with six nodes on four cores, both regions' leases lapsed
 during a digest, for up to 1.7 s. A node now makes one at a time. A story tests that; the run was not repeated.

@@ -35,6 +35,6 @@ The word also used to cover a disk that the watermark had shown to be old. It no
 ## What remained
 
 `TestRandomLossesAreReported` loses any number of disks while voters are missing, and demands that a lossy `Restart` follow every acknowledged write that is gone.
-Run more of it with `go test ./internal/core/replica -run TestRandomLossesAreReported -seeds 2000`.
+Run more of it with `go test ./internal/core/raft/replica -run TestRandomLossesAreReported -seeds 2000`.
 
 This left two faults open: a crash could drop the report of an erased rival, and a group could fail to form again after a move. Both [have since been mended](four-loose-ends.md), as have four faults in the rules above.

@@ -42,7 +42,7 @@ cannot say how much of the difference is due to each of the things that it led u
 ## The directory alone, simulated, to 1,000 nodes a region
 
 ```sh
-go test ./internal/core/directory -run NONE -bench Growth -benchtime 1x
+go test ./internal/core/region/directory -run NONE -bench Growth -benchtime 1x
 ```
 
 | Nodes | Shards | A node sends, /s | The leader, /s | A death is in every atlas | The leader's own death | Bytes a node for that |

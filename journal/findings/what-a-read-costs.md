@@ -17,7 +17,7 @@ a first version went from 2.7-2.8 µs to 2.2-2.3. Two other arrangements of the 
 
 The larger waste was that **every shard had dictionaries of its own**: 24 in use on a node, or 96 on a small cluster, each
 cold whenever it was needed. A node now offers its last good dictionary to all the shards that it leads, and a shard takes it unless
-one of its own would be 4% better. At 0.7 of [traffic.json](../../compare/trials/traffic.json), one run each, unpacking fell from 0.89 s of 12 to 0.51.
+one of its own would be 4% better. At 0.7 of [traffic.json](../../benchmarks/compare/trials/traffic.json), one run each, unpacking fell from 0.89 s of 12 to 0.51.
 
 ## A get that reaches Pebble
 

@@ -55,7 +55,7 @@ The wait follows the rate, and no way of arranging the same work clearly changed
 
 ## One shard after another
 
-A node's twelve shards took turns, a batch each. They now [drain one after another](../../internal/core/mirror/drain.go), the shortest first. The share is the same, and there is no new pace. One shard then has most of the memory for unsaved changes, so its
+A node's twelve shards took turns, a batch each. They now [drain one after another](../../internal/core/shard/mirror/drain.go), the shortest first. The share is the same, and there is no new pace. One shard then has most of the memory for unsaved changes, so its
 checkpoints should be larger and fewer, and the other shards' writes are not applied behind a backlog. Most shards are also current long before the drain ends.
 
 | Write p99 in each slot, ms, with a prototype that went by shard number | Taking turns | One after another |

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"slices"
 
-	"tidewell.dev/homeport/internal/history"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/history"
 )
 
 func (r *run) eventually(what string, try func() error) {

@@ -17,10 +17,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
+	"tidewell.dev/homeport/test/history"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/system/shm"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // Each fault returns what undoes it; finish calls whatever has not been called. A target is a node,

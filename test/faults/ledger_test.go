@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/history/recorder"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+	"tidewell.dev/homeport/test/history/recorder"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 func TestNoFaults(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 func TestAStaleRegionStartedWhileCutOff(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // dropConnections restarts a region's nodes in turn, so that what a cut held back never arrives.

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/history/recorder"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+	"tidewell.dev/homeport/test/history/recorder"
 )
 
 var twoSites = local.Options{NoWitness: true}

@@ -91,7 +91,7 @@ func build(under string, flags ...string) (string, error) {
 // dependOnSources looks at each source of the binary. That is how go test learns that a result it
 // has cached depends on them, since the test does not import them.
 func dependOnSources(root string) error {
-	for _, folder := range []string{"client", "cmd", "internal", "proto"} {
+	for _, folder := range []string{"client", "cmd", "internal", "proto", "test/history"} {
 		err := filepath.WalkDir(filepath.Join(root, folder), func(path string, _ fs.DirEntry, err error) error {
 			if err == nil && !strings.HasSuffix(path, "_test.go") {
 				_, err = os.Stat(path)

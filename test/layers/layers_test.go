@@ -18,23 +18,23 @@ import (
 var rows = [][]string{
 	{"cmd"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
-	{"history", "operate/snapshot"},
+	{"test/history", "operate/snapshot"},
 	{"local", "node", "gateway"},
 	{"node/api"},
 	{"node/api/rest"},
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "core"},
-	{"core/router"},
-	{"core/failover", "core/mirror", "core/witness"},
+	{"core/frontdoor/router"},
+	{"core/region/failover", "core/shard/mirror", "core/region/witness"},
 	{"core/shard"},
-	{"core/lease"},
-	{"core/directory"},
-	{"core/replica"},
-	{"core/packing", "core/call", "core/admission"},
-	{"core/quota"},
-	{"core/ownership", "core/keyspace", "core/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
-	{"core/engine", "proto"},
-	{"core/replica/durable", "system/osfs"},
+	{"core/region/lease"},
+	{"core/region/directory"},
+	{"core/raft/replica"},
+	{"core/storage/compression", "core/call", "core/raft/admission"},
+	{"core/frontdoor/quota"},
+	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
+	{"core/storage/engine", "proto"},
+	{"core/raft/replica/durable", "system/osfs"},
 	{"vfs"},
 }
 
@@ -70,7 +70,7 @@ func row(part string) int {
 // sources calls visit with each file of the product that was written by hand.
 func sources(t *testing.T, visit func(part string, file *ast.File, at func(ast.Node) token.Position)) {
 	files := token.NewFileSet()
-	for _, top := range []string{"client", "cmd", "internal", "proto"} {
+	for _, top := range []string{"client", "cmd", "internal", "proto", "test/history"} {
 		err := filepath.WalkDir(path.Join("../..", top), func(name string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") || strings.HasSuffix(name, ".pb.go") {
 				return err
@@ -133,7 +133,7 @@ func TestTheCoreIsDeterministic(t *testing.T) {
 func TestTheCheckerSharesNoLogicWithTheServer(t *testing.T) {
 	sources(t, func(importer string, file *ast.File, at func(ast.Node) token.Position) {
 		for _, spec := range file.Imports {
-			if folder, ours := strings.CutPrefix(imported(spec), module); ours && importer == "history" && inCore(part(folder)) {
+			if folder, ours := strings.CutPrefix(imported(spec), module); ours && importer == "test/history" && inCore(part(folder)) {
 				t.Errorf("%v: the checker imports %s", at(spec), folder)
 			}
 		}

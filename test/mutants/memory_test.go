@@ -24,13 +24,13 @@ var memoryMutants = []mutant{
 	},
 	{
 		"tenants: apply every shard's takeover at once",
-		[]edit{{"replica/largejobs.go", " || g.awaitsLargeJobs()", ""}},
-		catcher{"internal/core/replica", "TestLargeJobsTakeTurnsAndSmallOnesNeverWait"},
+		[]edit{{"raft/replica/largejobs.go", " || g.awaitsLargeJobs()", ""}},
+		catcher{"internal/core/raft/replica", "TestLargeJobsTakeTurnsAndSmallOnesNeverWait"},
 	},
 	{
 		"store: keep a page whose keys are all deleted",
-		[]edit{{"engine/segments/save.go", "rewrites || deletes && 2*", "rewrites || false && 2*"}},
-		catcher{"internal/core/engine/segments", "TestAListOpensNoPagesThatWereEmptiedLittleByLittle"},
+		[]edit{{"storage/segments/save.go", "rewrites || deletes && 2*", "rewrites || false && 2*"}},
+		catcher{"internal/core/storage/segments", "TestAListOpensNoPagesThatWereEmptiedLittleByLittle"},
 	},
 }
 

@@ -1,77 +1,77 @@
 package mutants
 
-var storeFaults = catcher{"internal/core/engine/segments", "TestFaults"}
+var storeFaults = catcher{"internal/core/storage/segments", "TestFaults"}
 
 // storeMutants are in the files that hold the replicas' keys, which P1 and P6 rest on.
 var storeMutants = []mutant{
 	{
 		"store: name a segment before its bytes are synced",
-		[]edit{{"engine/segments/stream.go", "err = file.SyncData()", "_ = file"}},
+		[]edit{{"storage/segments/stream.go", "err = file.SyncData()", "_ = file"}},
 		storeFaults,
 	},
 	{
 		"store: switch manifests before the new segments' names are synced",
-		[]edit{{"engine/segments/manifest.go", "if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {", "if err := error(nil); err != nil {"}},
+		[]edit{{"storage/segments/manifest.go", "if err := durable.SyncFolder(s.store.fs, s.store.dir); err != nil {", "if err := error(nil); err != nil {"}},
 		storeFaults,
 	},
 	{
 		"store: switch to a manifest whose bytes are not synced",
-		[]edit{{"replica/durable/durable.go", "errors.Join(err, file.Sync(), file.Close())", "errors.Join(err, file.Close())"}},
+		[]edit{{"raft/replica/durable/durable.go", "errors.Join(err, file.Sync(), file.Close())", "errors.Join(err, file.Close())"}},
 		storeFaults,
 	},
 	{
 		"store: delete segments before the switch of manifests is synced",
-		[]edit{{"replica/durable/durable.go", "return SyncFolder(fs, filepath.Dir(paths[0]))", "return nil"}},
+		[]edit{{"raft/replica/durable/durable.go", "return SyncFolder(fs, filepath.Dir(paths[0]))", "return nil"}},
 		storeFaults,
 	},
 	{
 		"store: build on a manifest that a dead process never synced",
-		[]edit{{"engine/segments/store.go", "if err := durable.SyncFolder(c.FS, c.Dir); err != nil {", "if _ = durable.SyncFolder; false {\n\t\tvar err error"}},
+		[]edit{{"storage/segments/store.go", "if err := durable.SyncFolder(c.FS, c.Dir); err != nil {", "if _ = durable.SyncFolder; false {\n\t\tvar err error"}},
 		storeFaults,
 	},
 	{
 		"store: erase a space without a sync",
-		[]edit{{"engine/segments/manifest.go", "return durable.SyncFolder(files, s.store.dir)", "return nil"}},
+		[]edit{{"storage/segments/manifest.go", "return durable.SyncFolder(files, s.store.dir)", "return nil"}},
 		storeFaults,
 	},
 	{
 		"store: remove a draft's segments though the disk may have its manifest",
-		[]edit{{"engine/segments/space.go", "d.created = nil\n\tif err := s.switchManifest(d.next); err != nil {\n\t\treturn err", "if err := s.switchManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())"}},
+		[]edit{{"storage/segments/space.go", "d.created = nil\n\tif err := s.switchManifest(d.next); err != nil {\n\t\treturn err", "if err := s.switchManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())"}},
 		storeFaults,
 	},
 	{
 		"store: leave a compaction's segments on a full disk",
-		[]edit{{"engine/segments/space.go", "stageManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())", "stageManifest(d.next); err != nil {\n\t\treturn err"}},
+		[]edit{{"storage/segments/space.go", "stageManifest(d.next); err != nil {\n\t\treturn errors.Join(err, d.discard())", "stageManifest(d.next); err != nil {\n\t\treturn err"}},
 		storeFaults,
 	},
 	{
 		"store: ignore a short write to a segment",
-		[]edit{{"engine/segments/stream.go", "_, err := file.Write(stride)", "_, _ = file.Write(stride)\n\tvar err error"}},
+		[]edit{{"storage/segments/stream.go", "_, err := file.Write(stride)", "_, _ = file.Write(stride)\n\tvar err error"}},
 		storeFaults,
 	},
 	{
 		"store: forget a segment that cannot be opened",
-		[]edit{{"engine/segments/manifest.go", "seg.file = unopened{s.store.fs, s.segmentPath(number)}", "seg.file = nil"}},
+		[]edit{{"storage/segments/manifest.go", "seg.file = unopened{s.store.fs, s.segmentPath(number)}", "seg.file = nil"}},
 		storeFaults,
 	},
 	{
 		"store: answer from a segment without its checksum",
-		[]edit{{"engine/segments/segment.go", "if !at.holds(buffer) {", "if false {"}},
+		[]edit{{"storage/segments/segment.go", "if !at.holds(buffer) {", "if false {"}},
 		storeFaults,
 	},
 	{
 		"store: believe a manifest without its checksum",
-		[]edit{{"engine/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:])) {", "!= binary.LittleEndian.Uint32(b[end:]) && false) {"}},
-		catcher{"internal/core/engine/segments", "TestDamageToAnyByteOfAManifestIsNoticed"},
+		[]edit{{"storage/segments/manifest.go", "!= binary.LittleEndian.Uint32(b[end:])) {", "!= binary.LittleEndian.Uint32(b[end:]) && false) {"}},
+		catcher{"internal/core/storage/segments", "TestDamageToAnyByteOfAManifestIsNoticed"},
 	},
 	{
 		"store: compact a damaged value away",
-		[]edit{{"engine/segments/compact.go", "if !st.readable(err) {", "if _ = err; false {"}},
+		[]edit{{"storage/segments/compact.go", "if !st.readable(err) {", "if _ = err; false {"}},
 		storeFaults,
 	},
 	{
 		"store: close a deleted segment under a view",
-		[]edit{{"engine/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
+		[]edit{{"storage/segments/space.go", "return v.readers.Load() == 0 }", "return true }"}},
 		storeFaults,
 	},
 }

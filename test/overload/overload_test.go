@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"

@@ -23,7 +23,7 @@ type checkout struct {
 // fresh copies the sources, so that the developer's own demo is left alone.
 func fresh(t *testing.T) checkout {
 	c := checkout{t, t.TempDir(), harness.Ports(t)}
-	for _, folder := range []string{"client", "cmd", "internal", "proto", "scripts", "workloads"} {
+	for _, folder := range []string{"client", "cmd", "internal", "proto", "scripts", "test/history", "benchmarks/workloads"} {
 		c.must(os.CopyFS(filepath.Join(c.dir, folder), os.DirFS(filepath.Join(root, folder))))
 	}
 	for _, name := range []string{"Makefile", "go.mod", "go.sum"} {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"tidewell.dev/homeport/internal/history"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // chores is what moves copies and large amounts of data about while the faults go on.

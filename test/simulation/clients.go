@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
-	"tidewell.dev/homeport/internal/history/market"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
+	"tidewell.dev/homeport/test/history/market"
 )
 
 const actor = "simulation"

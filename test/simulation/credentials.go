@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"tidewell.dev/homeport/internal/history"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // Operators revoke credentials while the faults go on. Each credential's secret is its name.

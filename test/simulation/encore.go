@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/lease"
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // Faults that are drawn at random seldom fall on the step of the protocol at which they would matter. And while they

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 type faultKind struct {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/history/market"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history/market"
 )
 
 // These faults damage every replica, over and over, and amid the run's other faults. Each leaves whatever it hits intact

@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/test/history"
 )
 
 // block stops all messages on a route. They are lost, or else held and delivered late.

@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/test/history"
 )
 
 // Faults of a whole region more often last long enough for a takeover.

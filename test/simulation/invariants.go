@@ -11,12 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
-	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // This file checks what no client could see, because it needs the true time or a look inside a node.

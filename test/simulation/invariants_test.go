@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // East's takeover in term 4 is ripe at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4.

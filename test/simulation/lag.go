@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // This file holds every status to the truth about lag, in whatever state its region is, and with no tolerance.

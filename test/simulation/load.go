@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // Under load, a refusal that makes more work can keep a cluster broken after its fault has gone. These

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // order sends an operator's request. Any outcome is allowed, but the faults are not over until it has one.

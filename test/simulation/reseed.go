@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
 	"tidewell.dev/homeport/internal/core/shard"
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // The plan of faults always brings a region back with its disks, unless the other is whole. This file

@@ -16,9 +16,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
 	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/history"
 )
 
 // recoveryLimit is how long the cluster may take over anything once no fault is left.

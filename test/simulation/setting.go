@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/lease"
+	"tidewell.dev/homeport/internal/core/region/lease"
 )
 
 // tinyBudgetBytes is a log budget that a few seconds of writes exceed.

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/history"
+	"tidewell.dev/homeport/test/history"
 )
 
 var (

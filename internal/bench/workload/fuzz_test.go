@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzParse(f *testing.F) {
-	names, _ := filepath.Glob("../../../workloads/*.json")
+	names, _ := filepath.Glob("../../../benchmarks/workloads/*.json")
 	for _, name := range names {
 		text, err := os.ReadFile(name)
 		if err != nil {

@@ -20,14 +20,14 @@ func parse(t *testing.T, rest string) *Workload {
 }
 
 func TestThePeakShowsEveryDefault(t *testing.T) {
-	peak, err := Read("../../../workloads/peak.json")
+	peak, err := Read("../../../benchmarks/workloads/peak.json")
 	if bare := parse(t, `"phases": [{"events": []}]`); err != nil || !reflect.DeepEqual(bare, peak) {
 		t.Errorf("the defaults are %+v, and the peak is %+v (%v)", bare, peak, err)
 	}
 }
 
 func TestEveryCommittedWorkloadParses(t *testing.T) {
-	paths, _ := filepath.Glob("../../../workloads/*.json")
+	paths, _ := filepath.Glob("../../../benchmarks/workloads/*.json")
 	for _, path := range paths {
 		if _, err := Read(path); err != nil {
 			t.Error(err)

@@ -3,7 +3,7 @@ package call
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 

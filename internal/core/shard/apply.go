@@ -6,10 +6,10 @@ import (
 	"iter"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -19,7 +19,7 @@ type change struct {
 	source
 	*workspace
 	shard   *Shard
-	batch   keyspace.Batch
+	batch   storage.Batch
 	account *ownership.Account
 	here    pb.Region
 	leading bool
@@ -44,7 +44,7 @@ type result struct {
 	Result
 }
 
-func (s *Shard) change(b keyspace.Batch) *change {
+func (s *Shard) change(b storage.Batch) *change {
 	w := &s.work
 	return &change{
 		source: source{keys: s.bank(w.state), from: b, dictionaries: &s.dictionaries}, workspace: w,
@@ -52,7 +52,7 @@ func (s *Shard) change(b keyspace.Batch) *change {
 	}
 }
 
-func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
+func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.change(b)
 	for e := range entries {
 		end := c.account.Outbox.End
@@ -85,7 +85,7 @@ func (s *Shard) Apply(b keyspace.Batch, entries iter.Seq[replica.Entry]) error {
 	return nil
 }
 
-func (s *Shard) Applied(b keyspace.Batch) {
+func (s *Shard) Applied(b storage.Batch) {
 	c := s.work.finished
 	s.work.finished, s.logged = nil, s.logged+c.logged
 	s.adoptState(c.restated)

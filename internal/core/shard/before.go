@@ -2,9 +2,9 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -57,7 +57,7 @@ func (c *change) overwritten(tenant string, ops []*pb.Op, lost []*shardpb.LostRe
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
 		records[i] = c.replaced(c.record(tenant, op.Key), i, lost)
-		if size += packing.Size(parseRecord(records[i]).packed); size > limits.OverwrittenBytes {
+		if size += compression.Size(parseRecord(records[i]).packed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
@@ -126,7 +126,7 @@ func (c *change) raiseUndoFloor(offset uint64) {
 }
 
 // Settle implements replica.StateMachine.
-func (s *Shard) Settle(b keyspace.Batch) error {
+func (s *Shard) Settle(b storage.Batch) error {
 	if !s.work.unsettled {
 		return nil
 	}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -93,7 +93,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {
-			t.largest = max(t.largest, uint64(packing.Size(op.Value)))
+			t.largest = max(t.largest, uint64(compression.Size(op.Value)))
 			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
 		c.setRecord(e.Tenant, op.Key, stored)

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/packing"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/system/osfs"
@@ -58,7 +58,7 @@ type node struct {
 	world   *sim.World
 	random  *rand.Rand
 	noise   []byte
-	store   *keyspace.Store
+	store   *storage.Store
 	shards  []*Shard
 	batches []*shardpb.Batch // for each shard, the next
 	tenants [2][]*merchant   // East's and West's
@@ -97,7 +97,7 @@ func startNode(b *testing.B) *node {
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
 			n.store = g.Store().Store()
-			n.shards = append(n.shards, New(m, g, unobserved{}, &packing.Library{}, &TenantMemory{}))
+			n.shards = append(n.shards, New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{}))
 			return n.shards[len(n.shards)-1]
 		},
 	})

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -22,13 +22,13 @@ const sentDictionaries = 8
 // dictionaries are those that a shard has found in its own store, as they were needed.
 type dictionaries struct {
 	// found is replaced, never changed, and has the latest first. One that is lost to a race is found again.
-	found atomic.Pointer[[]*packing.Handle]
+	found atomic.Pointer[[]*compression.Handle]
 	// current is the one that was last packed with. It is kept even if the library drops it.
-	current atomic.Pointer[packing.Dictionary]
-	library *packing.Library // the node's
+	current atomic.Pointer[compression.Dictionary]
+	library *compression.Library // the node's
 }
 
-func (ds *dictionaries) all() []*packing.Handle {
+func (ds *dictionaries) all() []*compression.Handle {
 	if found := ds.found.Load(); found != nil {
 		return *found
 	}
@@ -36,7 +36,7 @@ func (ds *dictionaries) all() []*packing.Handle {
 }
 
 // dictionary returns nil for an ID of zero.
-func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
+func (s *source) dictionary(id compression.ID) (*compression.Dictionary, error) {
 	if id == 0 {
 		return nil, nil
 	}
@@ -49,8 +49,8 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 	if err != nil {
 		return nil, fmt.Errorf("dictionary %08x: %w", id, err)
 	}
-	found := append([]*packing.Handle{handle}, s.dictionaries.all()...)
-	s.dictionaries.found.Store(new(slices.DeleteFunc(found, func(h *packing.Handle) bool { return h.Dictionary() == nil })))
+	found := append([]*compression.Handle{handle}, s.dictionaries.all()...)
+	s.dictionaries.found.Store(new(slices.DeleteFunc(found, func(h *compression.Handle) bool { return h.Dictionary() == nil })))
 	return d, nil
 }
 
@@ -58,9 +58,9 @@ func (s *source) dictionary(id packing.ID) (*packing.Dictionary, error) {
 func (s *source) unpack(packed []byte) []byte { return s.appendUnpacked(nil, packed) }
 
 func (s *source) appendUnpacked(to, packed []byte) []byte {
-	d, err := s.dictionary(packing.Needs(packed))
+	d, err := s.dictionary(compression.Needs(packed))
 	s.check(err)
-	to, err = packing.Unpack(to, d, packed)
+	to, err = compression.Unpack(to, d, packed)
 	s.check(err)
 	return to
 }
@@ -69,11 +69,11 @@ func (s *source) appendUnpacked(to, packed []byte) []byte {
 func (s *source) loosen(e *shardpb.Entry) {
 	e.Dictionaries = nil
 	for _, op := range e.Ops {
-		op.Value = packing.Pack(nil, s.unpack(op.Value))
+		op.Value = compression.Pack(nil, s.unpack(op.Value))
 	}
 	for i, stored := range e.Undo.GetBefore() {
 		if r := parseRecord(stored); len(stored) > 0 {
-			r.packed = packing.Pack(nil, s.documentBefore(e, i))
+			r.packed = compression.Pack(nil, s.documentBefore(e, i))
 			e.Undo.Before[i] = r.appendTo(nil)
 		}
 	}
@@ -84,7 +84,7 @@ func (s *source) loosen(e *shardpb.Entry) {
 func (c *change) unsent(ops []*pb.Op) (needed [][]byte, missing bool) {
 	seen := slices.Clip(c.state.SentDictionaries)
 	for _, op := range ops {
-		if id := packing.Needs(op.Value); id != 0 && !slices.Contains(seen, uint32(id)) {
+		if id := compression.Needs(op.Value); id != 0 && !slices.Contains(seen, uint32(id)) {
 			stored := c.get(c.dictionaryKey(id))
 			needed, seen, missing = append(needed, stored), append(seen, uint32(id)), missing || stored == nil
 		}
@@ -96,14 +96,14 @@ func (c *change) unsent(ops []*pb.Op) (needed [][]byte, missing bool) {
 func (c *change) attachDictionaries(e *shardpb.Entry) {
 	e.Dictionaries, _ = c.unsent(e.Ops)
 	for _, stored := range e.Dictionaries {
-		sent := append(c.state.SentDictionaries, uint32(packing.IDOf(stored)))
+		sent := append(c.state.SentDictionaries, uint32(compression.IDOf(stored)))
 		c.state.SentDictionaries, c.restated = sent[max(0, len(sent)-sentDictionaries):], true
 	}
 }
 
 // keepDictionary stores one, and reports false if another already has its name.
 func (c *change) keepDictionary(stored []byte) bool {
-	key := c.dictionaryKey(packing.IDOf(stored))
+	key := c.dictionaryKey(compression.IDOf(stored))
 	if held := c.get(key); held != nil {
 		return bytes.Equal(held, stored)
 	}
@@ -114,6 +114,6 @@ func (c *change) keepDictionary(stored []byte) bool {
 // useDictionary has the shard's leaders pack with a new one.
 func (c *change) useDictionary(stored []byte) {
 	if c.account.Writable() && c.keepDictionary(stored) {
-		c.state.Dictionary, c.restated = uint32(packing.IDOf(stored)), true
+		c.state.Dictionary, c.restated = uint32(compression.IDOf(stored)), true
 	}
 }

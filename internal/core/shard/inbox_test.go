@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -41,7 +41,7 @@ func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 		FS: l.disk, Rebuild: Rebuild, Dir: "data", Cluster: "test", MemoryBytes: memoryBytes,
 		Resolve: func(string) (machine.Peer, bool) { return at, true },
 		NewStateMachine: func(g *replica.Group) replica.StateMachine {
-			l.Shard = New(m, g, unobserved{}, &packing.Library{}, &TenantMemory{})
+			l.Shard = New(m, g, unobserved{}, &compression.Library{}, &TenantMemory{})
 			return l.Shard
 		},
 	})

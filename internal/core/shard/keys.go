@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -87,7 +87,7 @@ func (k keys) appendRecord(b []byte, tenant, key string) []byte {
 func (k keys) log(origin pb.Region) series { return k.start(tableEastLog+table(origin-pb.East), 0) }
 func (k keys) undos() series               { return k.start(tableUndo, 0) }
 
-func (k keys) dictionaryKey(id packing.ID) []byte {
+func (k keys) dictionaryKey(id compression.ID) []byte {
 	return binary.BigEndian.AppendUint32(k.start(tableDictionaries, 4), uint32(id))
 }
 

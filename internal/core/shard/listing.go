@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -64,7 +64,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWrite {
 	var metLost bool
 	store := r.from
-	r.from = keyspace.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
+	r.from = storage.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
 		_, _, isRecord := r.recordOf(d)
 		omits := isRecord && r.shard.group.IsLost(d)
 		metLost = metLost || omits

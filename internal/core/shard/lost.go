@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -44,7 +44,7 @@ func documentBytes(start []byte, storedBytes uint32) uint32 {
 	}
 	stored := make([]byte, storedBytes)
 	copy(stored, start)
-	return uint32(packing.Size(parseRecord(stored).packed))
+	return uint32(compression.Size(parseRecord(stored).packed))
 }
 
 func damagedRecord(key string) *pb.Error {

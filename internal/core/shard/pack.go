@@ -2,8 +2,8 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -11,7 +11,7 @@ import (
 // of what a leader spends on a write, and depends on nothing that the loop decides.
 type PackedCommit struct {
 	request    *pb.CommitRequest
-	dictionary *packing.Dictionary
+	dictionary *compression.Dictionary
 	encoded    []byte
 }
 
@@ -24,7 +24,7 @@ func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
 	packed := pb.CommitRequest{Tenant: r.Tenant, IdempotencyKey: r.IdempotencyKey, Epoch: r.Epoch, Ops: make([]*pb.Op, len(r.Ops))}
 	ops := make([]pb.Op, len(r.Ops))
 	for i, op := range r.Ops {
-		ops[i] = pb.Op{Key: op.Key, Value: packing.Pack(p.dictionary, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
+		ops[i] = pb.Op{Key: op.Key, Value: compression.Pack(p.dictionary, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
 		packed.Ops[i] = &ops[i]
 	}
 	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &packed}, Fingerprint: fingerprint(r.Ops)})
@@ -32,7 +32,7 @@ func (s *Shard) Pack(r *pb.CommitRequest) *PackedCommit {
 }
 
 // currentDictionary returns nil if the shard has none, or cannot read it. Documents then stay plain.
-func (s *Shard) currentDictionary() *packing.Dictionary {
+func (s *Shard) currentDictionary() *compression.Dictionary {
 	v := s.behind.Load()
 	d, inMemory := s.dictionaryInMemory(v)
 	if !inMemory {
@@ -51,7 +51,7 @@ func (s *Shard) Dictionary() []byte {
 	return nil
 }
 
-func (s *Shard) dictionaryInMemory(v *view) (_ *packing.Dictionary, inMemory bool) {
+func (s *Shard) dictionaryInMemory(v *view) (_ *compression.Dictionary, inMemory bool) {
 	if !v.ready || v.dictionary == 0 {
 		return nil, true
 	}

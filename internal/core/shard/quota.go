@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,7 +20,7 @@ func sizeOf(keyBytes int, packed []byte) size {
 	if len(packed) == 0 {
 		return size{}
 	}
-	return size{1, int64(keyBytes + packing.Size(packed))}
+	return size{1, int64(keyBytes + compression.Size(packed))}
 }
 
 func (s *size) add(other size)      { s.records, s.bytes = s.records+other.records, s.bytes+other.bytes }

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -231,7 +231,7 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
 	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
-		if !p.take(packing.Size(parseRecord(value).packed)) {
+		if !p.take(compression.Size(parseRecord(value).packed)) {
 			list.Next = string(key[skip:])
 			return false
 		}

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -121,7 +121,7 @@ const (
 
 // document unpacks one for the response.
 func (r *reading) document(packed []byte) []byte {
-	room := packing.Size(packed) + unpackingSlack
+	room := compression.Size(packed) + unpackingSlack
 	if room > sharedDocumentBytes/4 {
 		return r.unpack(packed)
 	}

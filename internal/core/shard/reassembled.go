@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

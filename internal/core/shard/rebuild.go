@@ -7,10 +7,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -21,8 +21,8 @@ import (
 
 // Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
-func Rebuild(id replica.GroupID, store keyspace.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
-	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &keyspace.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
+func Rebuild(id replica.GroupID, store storage.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
+	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &storage.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
 	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
 	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
 	for i, d := range damage {
@@ -68,7 +68,7 @@ const (
 
 type rebuilding struct {
 	keys
-	store  keyspace.Reader // A damaged run may have other documents whole, so this gives remains too.
+	store  storage.Reader  // A damaged run may have other documents whole, so this gives remains too.
 	sites  []*documentSite // of the value that is being taken apart
 	bySize map[int][]*documentSite
 

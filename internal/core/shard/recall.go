@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/storage"
 )
 
 // Recall yields what another replica, of either region, may have stored under a key and in so many bytes. It is
@@ -15,7 +15,7 @@ import (
 //
 // Most values are the same in all six replicas, but the regions may keep them in different banks. And each replica
 // cuts a series into runs of its own, so a run has to be put together again from its items.
-func Recall(id replica.GroupID, store keyspace.Reader, key []byte, size int) iter.Seq[[]byte] {
+func Recall(id replica.GroupID, store storage.Reader, key []byte, size int) iter.Seq[[]byte] {
 	first := keys{prefix: id.Prefix()}
 	return func(yield func([]byte) bool) {
 		if len(key) <= len(first.prefix) {

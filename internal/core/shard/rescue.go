@@ -7,10 +7,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -36,13 +36,13 @@ func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 // It unpacks the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
 // this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
-	x := extraction{stored: map[packing.ID][]byte{}}
+	x := extraction{stored: map[compression.ID][]byte{}}
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
 	items := make([][]*shardpb.Item, len(proposals))
 	for i, p := range proposals {
 		items[i] = x.itemsOf(p, s.region)
 	}
-	unpack := x.unpacker(func(id packing.ID) []byte { return x.stored[id] })
+	unpack := x.unpacker(func(id compression.ID) []byte { return x.stored[id] })
 	for i := range items {
 		for _, item := range items[i] {
 			unpack(item)
@@ -55,7 +55,7 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, w
 // extraction has the dictionaries that were given up with the writes. Its source has no store, and only keeps the first error.
 type extraction struct {
 	source
-	stored map[packing.ID][]byte
+	stored map[compression.ID][]byte
 }
 
 // itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
@@ -72,7 +72,7 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	case *shardpb.Command_Batch:
 		return x.itemsOfBatch(body.Batch)
 	case *shardpb.Command_Dictionary:
-		x.stored[packing.IDOf(body.Dictionary)] = body.Dictionary
+		x.stored[compression.IDOf(body.Dictionary)] = body.Dictionary
 		return nil
 	default:
 		return nil
@@ -86,7 +86,7 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		var e shardpb.Entry
 		x.check(e.UnmarshalVTUnsafe(raw))
 		for _, stored := range e.Dictionaries {
-			x.stored[packing.IDOf(stored)] = stored
+			x.stored[compression.IDOf(stored)] = stored
 		}
 		if incarnation = cmp.Or(e.Incarnation, incarnation); e.Kind == shardpb.Kind_KIND_CREATION {
 			e.Tenant = e.Handovers[0].Tenant
@@ -102,31 +102,31 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 }
 
 // unpacker returns a function that makes an item's documents readable without a dictionary, as far as find has those that they need.
-func (s *source) unpacker(find func(packing.ID) []byte) func(*shardpb.Item) {
-	parsed := map[packing.ID]*packing.Dictionary{}
+func (s *source) unpacker(find func(compression.ID) []byte) func(*shardpb.Item) {
+	parsed := map[compression.ID]*compression.Dictionary{}
 	return func(item *shardpb.Item) {
 		for _, op := range item.Write.Ops {
-			id := packing.Needs(op.Value)
+			id := compression.Needs(op.Value)
 			if _, known := parsed[id]; id != 0 && !known {
-				parsed[id], _ = packing.Parse(find(id)) // it is nil if the dictionary is missing
+				parsed[id], _ = compression.Parse(find(id)) // it is nil if the dictionary is missing
 			}
 			if parsed[id] != nil {
-				document, err := packing.Unpack(nil, parsed[id], op.Value)
+				document, err := compression.Unpack(nil, parsed[id], op.Value)
 				s.check(err)
-				op.Value = packing.Pack(nil, document)
+				op.Value = compression.Pack(nil, document)
 			}
 		}
 	}
 }
 
 func needsDictionary(item *shardpb.Item) bool {
-	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return packing.Needs(op.Value) != 0 })
+	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return compression.Needs(op.Value) != 0 })
 }
 
 // unpackRescued unpacks some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
 // false if a re-seed may yet bring that.
 func (r *reading) unpackRescued(rescue *shardpb.Rescue) (settled bool) {
-	unpack, all := r.unpacker(func(id packing.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
+	unpack, all := r.unpacker(func(id compression.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
 	for _, item := range rescue.Items {
 		unpack(item)
 	}

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -47,7 +47,7 @@ func (c *change) beginReseed(ruler *ownership.Account) {
 func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
-		r.from = keyspace.Omitting{Reader: r.from, Omits: lost.has}
+		r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
 		log := r.view.Log(origin)
 		salvage.Term, salvage.Follows = r.view.Term, log.SpanAt(first-1).Incarnation
 		by, through := log.StrandedBy(first)

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // The logs and the undo are series: items numbered by offset, added at one end and dropped at the other.
@@ -88,7 +88,7 @@ func (s *source) runs(in series, offset uint64, visit func(run) bool) {
 
 // end returns the offset of a series' last item, which is known to be at least so much.
 func (s *source) end(of series, least uint64) uint64 {
-	s.check(keyspace.ScanPastDamage(s.from, of.key(least), of.key(math.MaxUint64), func(key, _ []byte, _ *engine.Damage) bool {
+	s.check(storage.ScanPastDamage(s.from, of.key(least), of.key(math.MaxUint64), func(key, _ []byte, _ *engine.Damage) bool {
 		least = offsetOf(key)
 		return true
 	}))

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -89,7 +89,7 @@ type Result struct {
 }
 
 // New returns the state machine of a shard's group.
-func New(m machine.Machine, group *replica.Group, observer Observer, library *packing.Library, memory *TenantMemory) *Shard {
+func New(m machine.Machine, group *replica.Group, observer Observer, library *compression.Library, memory *TenantMemory) *Shard {
 	s := &Shard{
 		ID: uint32(group.ID()), m: m, group: group, observer: observer,
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
@@ -163,7 +163,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
-func (s *Shard) source(from keyspace.Reader) *source {
+func (s *Shard) source(from storage.Reader) *source {
 	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
 }
 

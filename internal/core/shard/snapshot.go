@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/engine"
-	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -26,7 +26,7 @@ type Snapshot struct {
 	lost       LostValues
 
 	mu    sync.Mutex
-	store *keyspace.Snapshot // nil once closed
+	store *storage.Snapshot // nil once closed
 	state *shardpb.State
 	piece uint64
 	next  []byte
@@ -56,7 +56,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
 		_, end := n.keys.span()
-		r.check(keyspace.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
+		r.check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
 			if size >= n.pieceBytes {
 				n.next, seed.State = bytes.Clone(key), nil
 				return false

@@ -1,12 +1,12 @@
 package shard
 
-import "tidewell.dev/homeport/internal/core/keyspace"
+import "tidewell.dev/homeport/internal/core/storage"
 
 // source reads a shard's keys from the store, a snapshot or a batch. It keeps the first error, so
 // that a caller can do its work and check once, before anything comes of it.
 type source struct {
 	keys
-	from         keyspace.Reader
+	from         storage.Reader
 	dictionaries *dictionaries
 	err          error
 	fetched      int // bytes, by get

@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )

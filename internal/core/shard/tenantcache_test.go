@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewell.dev/homeport/internal/core/keyspace"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,7 +20,7 @@ func memoryFor(tenants int) *TenantMemory {
 
 // rows is a store of rows, which calls afterGet between reading one and returning it.
 type rows struct {
-	keyspace.Reader
+	storage.Reader
 	stored   sync.Map
 	afterGet func()
 }

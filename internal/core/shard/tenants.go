@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewell.dev/homeport/internal/core/ownership"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 

@@ -3,8 +3,8 @@ package shard
 import (
 	"bytes"
 
-	"tidewell.dev/homeport/internal/core/packing"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 )
 
 const (
@@ -25,9 +25,9 @@ type trainer struct {
 }
 
 // sample notes a document, and once it has enough, proposes a better dictionary if there is one.
-func (s *Shard) sample(document []byte, current *packing.Dictionary) {
+func (s *Shard) sample(document []byte, current *compression.Dictionary) {
 	t := &s.trainer
-	if t.skip -= len(document); t.skip > 0 || t.busy || len(document) == 0 || len(document) >= packing.LargeBytes {
+	if t.skip -= len(document); t.skip > 0 || t.busy || len(document) == 0 || len(document) >= compression.LargeBytes {
 		return
 	}
 	t.samples, t.sampled = append(t.samples, bytes.Clone(document)), t.sampled+len(document)
@@ -40,7 +40,7 @@ func (s *Shard) sample(document []byte, current *packing.Dictionary) {
 	if !first {
 		t.skip = retrainAfterBytes
 	}
-	var better *packing.Dictionary
+	var better *compression.Dictionary
 	s.m.Go(func() { better = s.dictionaries.library.Improve(current, samples) }, func() {
 		if t.busy = false; better != nil && s.status.Leading {
 			// Every later write needs it, so it goes in two entries of the Raft log, in case one is lost (rescue.go).

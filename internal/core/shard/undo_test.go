@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -142,7 +142,7 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 	}
 	for _, l := range []*lone{east, west} {
 		salvage, _ := l.ReadSalvage(pb.East, cut+writes, nil)
-		before, _ := packing.Unpack(nil, nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
+		before, _ := compression.Unpack(nil, nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
 		if string(before) != fmt.Sprint(writes-2) {
 			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)
 		}

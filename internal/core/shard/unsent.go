@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -25,13 +25,13 @@ type unsentEntries struct {
 	keys
 	// missing has, for each log, the offsets that are yet to be seen.
 	missing      map[table]*offsetRange
-	dictionaries map[packing.ID]bool
+	dictionaries map[compression.ID]bool
 	unreadable   bool
 }
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The accounts are their summaries.
 func Unsent(id replica.GroupID, peer *ownership.Account, summaries []*ownership.Account) replica.Checklist {
-	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[packing.ID]bool{}}
+	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
 	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
 		for _, a := range summaries {
 			first, last := a.Log(origin).Common(peer.Log(origin))+1, a.Log(origin).End
@@ -49,7 +49,7 @@ func Unsent(id replica.GroupID, peer *ownership.Account, summaries []*ownership.
 func (u *unsentEntries) See(key, value []byte) {
 	portable := u.portable(key)
 	if table(portable[0]) == tableDictionaries {
-		u.dictionaries[packing.ID(binary.BigEndian.Uint32(portable[1:]))] = true
+		u.dictionaries[compression.ID(binary.BigEndian.Uint32(portable[1:]))] = true
 	}
 	m := u.missing[table(portable[0])]
 	if m == nil || offsetOf(key) < m.first {
@@ -61,7 +61,7 @@ func (u *unsentEntries) See(key, value []byte) {
 	}
 	for _, raw := range items {
 		for _, op := range looseEntry(raw).Ops {
-			id := packing.Needs(op.Value)
+			id := compression.Needs(op.Value)
 			u.unreadable = u.unreadable || id != 0 && !u.dictionaries[id]
 		}
 	}

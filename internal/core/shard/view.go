@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/packing"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -17,7 +17,7 @@ type view struct {
 	strandedOpen   uint64
 	strandedStates uint32
 	// dictionary is the one to pack with.
-	dictionary packing.ID
+	dictionary compression.ID
 	// receiptGeneration is the newest.
 	receiptGeneration uint32
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
@@ -55,7 +55,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		state := s.state.CloneVT()
 		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
-		v.losses, v.receiptGeneration, v.dictionary = state.Losses, state.ReceiptGeneration, packing.ID(state.Dictionary)
+		v.losses, v.receiptGeneration, v.dictionary = state.Losses, state.ReceiptGeneration, compression.ID(state.Dictionary)
 	} else {
 		v.Account = &ownership.Account{
 			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,

@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tidewell.dev/homeport/internal/core/keyspace"
-	"tidewell.dev/homeport/internal/core/ownership"
-	"tidewell.dev/homeport/internal/core/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -39,7 +39,7 @@ type workspace struct {
 // Load implements replica.StateMachine, as does Loaded.
 func (s *Shard) Load() error {
 	s.work = workspace{state: &shardpb.State{}}
-	c := s.change(keyspace.Batch{})
+	c := s.change(storage.Batch{})
 	c.from = s.group.Store()
 	stored := c.load(c.stateKey(), c.state)
 	if !stored {

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"

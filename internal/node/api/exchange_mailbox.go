@@ -3,7 +3,7 @@ package api
 import (
 	"sync/atomic"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 )
 
 // mailbox is all that a batch knows of its stream, and it forgets the stream when that ends.

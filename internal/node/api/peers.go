@@ -3,7 +3,7 @@ package api
 import (
 	"net"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/api/gate"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )

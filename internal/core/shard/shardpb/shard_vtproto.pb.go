@@ -11,7 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	ownership "tidewell.dev/homeport/internal/core/ownership"
+	ownership "tidewell.dev/homeport/internal/core/shard/ownership"
 	homeportv1 "tidewell.dev/homeport/proto/homeportv1"
 	unsafe "unsafe"
 )

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/machine"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 )
 
 func await(condition func() bool) {

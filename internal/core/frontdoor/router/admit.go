@@ -1,0 +1,100 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
+// whether it came from a client, another node or the other region.
+type candidate struct {
+	router   *Router
+	job      *job
+	shard    *shard.Shard
+	mayRead  int
+	admitted bool
+}
+
+// admit proposes a write in its tenant's turn, or sheds it.
+func (r *Router) admit(j *job, s *shard.Shard) {
+	if !r.mayPropose(j, s) {
+		return
+	}
+	request := j.GetRequest()
+	tenant, _ := tenantOf(request)
+	if request.GetCreateTenant() != nil {
+		// Each creation names another tenant, and would bring an allowance of its own. So all of one
+		// credential's count as one tenant's writes, under a name that no tenant can have.
+		tenant = "its creations"
+	}
+	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
+	c := &candidate{router: r, job: j, shard: s, mayRead: s.MayRead(request)}
+	r.Admission.Write(j.Actor, tenant, cost, j.deadline, c)
+	j.queued = j.queued || !c.admitted
+}
+
+// Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
+// has packed the commit.
+func (c *candidate) Admit(pass admission.Pass) {
+	r, j := c.router, c.job
+	c.admitted = true
+	if j.GetRequest().Expired(r.m.Now().Sub(j.began)) {
+		c.Shed() // its caller has gone
+	}
+	if j.answered() || !r.mayPropose(j, c.shard) {
+		pass.End(false)
+		return
+	}
+	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
+		return
+	}
+	r.m.Observe(machine.StageAdmission, r.m.Now().Sub(j.began))
+	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
+	r.propose(j, c.shard, func(result shard.Result) {
+		tookRoom(result)
+		r.Usage.Charge(j.payer, result.Took)
+		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
+			r.Mirror.Committed(c.shard.ID, result.Offset, pass)
+		}
+		pass.Settle(result.ReadBytes + result.WrittenBytes)
+		pass.End(result.Response.GetCommit() != nil)
+	})
+}
+
+func (c *candidate) MayRead() int { return c.mayRead }
+
+func (c *candidate) Shed() {
+	if r, j := c.router, c.job; r.m.Now() >= j.deadline {
+		r.expire(j)
+	} else {
+		r.refuse(j, errShed())
+	}
+}
+
+func errShed() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant's shard has more writes than it can take; wait a second and send less")
+}
+
+// admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region
+// applies it until the other has, so it must not queue, in either, behind the moves of other shards.
+func (r *Router) admitMove(j *job, s *shard.Shard) {
+	move, lane := j.GetMove(), r.Admission.Spare
+	cost := admission.Cost(len(move.Tenants))
+	if move.Failback {
+		cost = admission.Cost(s.Report().TenantsAway)
+	}
+	switch {
+	case !r.mayMove(j, s):
+	case move.DryRun:
+		r.propose(j, s, func(shard.Result) {})
+	default:
+		lane.Await(func() {
+			if !j.answered() && r.mayMove(j, s) {
+				lane.Begin(cost)
+				r.propose(j, s, func(shard.Result) { lane.End(cost) })
+			}
+		})
+	}
+}

@@ -1,0 +1,186 @@
+package router
+
+import (
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file has the ways in: from a client, from another node, and from the other region.
+
+// Submit answers requests that are valid and authorized, each once and within its time limit. Reads
+// that a local copy can serve are answered before it returns, and never touch the loop. Safe from
+// any goroutine; reply must not block, and must clone a response that it keeps.
+func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	var reads, rest []*pb.Request
+	for _, request := range requests {
+		if request.GetGet() != nil || request.GetList() != nil {
+			reads = append(reads, request)
+		} else {
+			rest = append(rest, request)
+		}
+	}
+	r.post(actor, rest, reply) // first, so that writes do not wait for the disk that reads may need
+	if len(reads) > 0 {
+		r.Read(actor, slices.Values(reads), reply)
+	}
+}
+
+// Read is Submit for gets and lists. It takes each only when it has done with the last, so that the caller can
+// time them, and stop.
+func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	var rest []*pb.Request
+	now, unconfirmed, reader := r.m.Now(), r.unconfirmed(), readers.Get().(*shard.Reader)
+	defer readers.Put(reader)
+	for request := range reads {
+		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
+			if response, answer := reader.Read(s, request); answer == shard.Final {
+				response.Id, response.Unconfirmed = request.Id, unconfirmed
+				reply(response)
+				continue
+			}
+		}
+		rest = append(rest, request)
+	}
+	r.post(actor, rest, reply)
+}
+
+// Soon runs f on the loop, after what the loop is doing now. Safe from any goroutine.
+func (r *Router) Soon(f func()) { r.m.Post(f) }
+
+var readers = sync.Pool{New: func() any { return new(shard.Reader) }}
+
+func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Response)) {
+	if len(requests) == 0 {
+		return
+	}
+	posted, arrivals := r.m.Now(), make([]arrival, len(requests))
+	for i, request := range requests {
+		arrivals[i] = r.arrive(request)
+	}
+	r.m.Post(func() {
+		now := r.m.Now()
+		for _, a := range arrivals {
+			if r.intake.enter() {
+				r.begin(actor, a, now.Sub(posted), reply)
+			} else {
+				r.intake.wait(quota.PayerFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
+			}
+		}
+	})
+}
+
+// begin starts a client's request that has waited for the loop. Its time runs from here, so one that
+// had waited for a frozen loop would look new.
+func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func(*pb.Response)) {
+	request, id := a.request, a.request.Id
+	answer := func(response *pb.Response) {
+		response.Id = id
+		reply(response)
+	}
+	if request.Writes() {
+		r.m.Observe(machine.StageIntake, waited)
+	}
+	switch {
+	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
+		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
+	case a.packed != nil:
+		j := clientJob(r.shardOf(request.Tenant()), actor, request, answer)
+		j.packed = a.packed
+		r.start(j, j.patience())
+	default:
+		r.Do(actor, request, answer)
+	}
+}
+
+// Do answers one request.
+func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.Far {
+		r.askFar(actor, request, reply)
+		return
+	}
+	switch body := request.Body.(type) {
+	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
+		if tenant, ok := tenantOf(request); ok {
+			r.askGroup(r.shardOf(tenant), actor, request, reply)
+		} else {
+			reply(shard.NoSuchItem().Response())
+		}
+	case *pb.Request_SetQuota:
+		r.setQuota(actor, request, reply)
+	case *pb.Request_ReadLog:
+		r.askShard(actor, body.ReadLog.Shard, request, reply)
+	case *pb.Request_Routes:
+		reply(r.routes())
+	case *pb.Request_Status:
+		r.status(body.Status, reply)
+	case *pb.Request_ListTenants:
+		r.listTenants(actor, body.ListTenants, reply)
+	case *pb.Request_ListStranded:
+		r.listStranded(actor, body.ListStranded, reply)
+	case *pb.Request_ListTakeovers:
+		r.listTakeovers(actor, request, reply)
+	case *pb.Request_ListLosses:
+		r.listLosses(actor, request, reply)
+	case *pb.Request_ClearLosses:
+		r.clearLosses(actor, request, reply)
+	case *pb.Request_Digest:
+		r.digest(actor, request, reply)
+	default:
+		if request.GetVouch().GetFor() == "disks" {
+			r.vouchDisks(actor, request, reply)
+		} else {
+			r.askGroup(directoryGroup, actor, request, reply)
+		}
+	}
+}
+
+// serveNear answers another node of the region.
+func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	switch {
+	case q.GetSurvey().GetRegion():
+		r.surveyFor(answer)
+	case q.GetSurvey() != nil:
+		answer(r.report())
+	case q.GetReplaced() != "":
+		answer(&routerpb.Answer{Replaced: r.hasReplaced(q.Group, q.GetReplaced())})
+	case q.GetVouchDisks() != nil:
+		r.hearVouch(q, answer)
+	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):
+		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+			j.asker = asker{r.line, from.Peer}
+			r.start(j, patienceOf(q))
+		} else if !r.refuseIfLate(q, answer) {
+			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
+		}
+	}
+}
+
+// serveFar answers a write that the other region has forwarded.
+func (r *Router) serveFar(w mirror.FarWrite, answer func(mirror.FarOutcome)) {
+	tenant, ok := tenantOf(w.Request)
+	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil && w.Request.GetSetQuota() == nil {
+		answer(mirror.FarOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
+		return
+	}
+	r.start(&job{
+		Question: &routerpb.Question{Actor: w.Actor, Group: r.shardOf(tenant), Body: &routerpb.Question_Request{Request: w.Request}},
+		source:   farRegion, farEpoch: w.Epoch,
+		reply: func(a *routerpb.Answer) {
+			if a.Declined {
+				answer(mirror.FarOutcome{Queued: a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED})
+			} else {
+				answer(mirror.FarOutcome{Response: a.Response})
+			}
+		},
+	}, w.Deadline.Sub(r.m.Now()))
+}

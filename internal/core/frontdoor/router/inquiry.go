@@ -1,0 +1,66 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// inquire finds out whether a waiting read's token is of an incarnation that is yet to arrive, or of
+// one that old disks have forgotten. To a copy they look alike. Only the leader in the token's own
+// region can tell: after a barrier it has all that its region has, and while the link flows, all
+// that the other has of its log. The read goes on waiting meanwhile.
+func (r *Router) inquire(j *job, s *shard.Shard) {
+	request := j.GetRequest()
+	origin, strange := s.StrangeToken(request)
+	if !strange {
+		return
+	}
+	probe := probeOf(request)
+	heed := func(response *pb.Response) {
+		if response.GetError().GetCode() == pb.Code_CODE_LOST {
+			r.respond(j, response)
+		}
+	}
+	switch leader, known := r.Directory.Resolve(s.Status().Leader); {
+	case origin != r.region:
+		r.askFar(j.Actor, probe, heed)
+	case s.Status().Leading:
+		s.Barrier(func(err error) {
+			if _, strange := s.StrangeToken(request); err == nil && strange && r.Mirror.Linked(s.ID) {
+				heed(shard.LostToken().Response())
+			}
+		})
+	case known && !j.Latest:
+		q := &routerpb.Question{
+			Actor: j.Actor, Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
+		}
+		r.line.AskInTurn(leader, j.payer, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+	}
+}
+
+// inquireKeyless answers, at the leader, a read whose token is of no key that the shard has. The
+// token's own region has every key of its log, once the peer shard agrees with that log. A token that
+// fits none was lost with the disks that held its key, or is forged and named no write to begin with.
+func (r *Router) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
+	switch origin, strange := s.StrangeToken(j.GetRequest()); {
+	case origin != r.region && r.Mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.passRemote(j, notYet):
+		// The key may be in the backlog, if the other region has restarted since this one last heard it.
+	case origin != r.region:
+		r.askFar(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
+			if response.GetError().GetCode() != pb.Code_CODE_LOST {
+				response = notYet
+			}
+			r.respond(j, response)
+		})
+	case strange && r.Mirror.Linked(s.ID):
+		r.refuse(j, shard.LostToken())
+	default:
+		r.respond(j, notYet)
+	}
+}
+
+// probeOf returns a read that asks only what became of another read's token.
+func probeOf(request *pb.Request) *pb.Request {
+	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
+}

@@ -1,0 +1,241 @@
+package router
+
+import (
+	"cmp"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// hopPatience is how long one node is given before a request that is safe to repeat goes to another.
+	hopPatience = 700 * time.Millisecond
+	readWait    = 2 * time.Second
+	orderWait   = 15 * time.Second
+	digestWait  = 10 * time.Minute
+)
+
+// directoryGroup is where operators' orders go. Every other group is a shard.
+const directoryGroup = uint32(replica.DirectoryGroup)
+
+// source is where a job came from.
+type source int
+
+const (
+	client source = iota
+	nearNode
+	farRegion
+)
+
+// job is a question on its way to the group that serves it.
+type job struct {
+	*routerpb.Question // nil once answered
+	source             source
+	asker              asker // of a read from another node
+	payer              quota.Payer
+	began, deadline    machine.Instant
+	reply              func(*routerpb.Answer)
+	timeout            *machine.Deadline
+	// Its places in the router's queues, which it leaves when it is answered.
+	step      *quota.Place[func()]
+	reading   *quota.Place[reading]
+	readingIn *quota.Queue[reading]
+
+	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
+	packed *shard.PackedCommit
+	// farEpoch is the tenant's epoch in the region that forwarded the write.
+	farEpoch uint64
+	// hops counts the attempts in this region, and remoteHops those of a read in the other.
+	hops, remoteHops int
+	// remoteReplica is which of the other region's replicas to ask next, and needsRemoteLeader says that one has declined.
+	remoteReplica     int
+	needsRemoteLeader bool
+	// confirmed is the index that a quorum read for another node found applied.
+	confirmed uint64
+	// lapses is the lease's count of them as the job was proposed.
+	lapses uint64
+	// fallback is the answer if time runs out.
+	fallback *pb.Response
+	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
+	// ended without saying whether it did.
+	out, uncertain bool
+	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
+	queued bool
+}
+
+func (j *job) answered() bool { return j.Question == nil }
+
+func (j *job) isOrder() bool { return j.Group == directoryGroup }
+
+func (j *job) isWrite() bool { return j.GetRequest() != nil && j.GetRequest().Writes() && !j.isOrder() }
+
+// changes reports whether the job may change anything, and so must not start late.
+func (j *job) changes() bool {
+	return j.GetMove() != nil || j.GetRequest().Writes() || j.isOrder()
+}
+
+// repeatable reports whether a second attempt is harmless if the first took effect.
+func (j *job) repeatable() bool {
+	if commit := j.GetRequest().GetCommit(); commit != nil {
+		return commit.IdempotencyKey != ""
+	}
+	return !j.isOrder() || !j.GetRequest().Writes()
+}
+
+// tokenWait returns how long a read waits for an entry that has not arrived.
+func tokenWait(request *pb.Request) time.Duration {
+	ms := cmp.Or(request.GetGet().GetWaitMs(), request.GetList().GetWaitMs(), request.GetGetTenant().GetWaitMs(), request.GetReadLog().GetWaitMs())
+	if ms == 0 && request.Token() != "" {
+		return limits.DefaultTokenWait
+	}
+	return min(time.Duration(ms)*time.Millisecond, limits.LongestWait)
+}
+
+func (j *job) patience() time.Duration {
+	switch request := j.GetRequest(); {
+	case request == nil || j.isOrder():
+		return orderWait
+	case request.GetDigest() != nil:
+		return digestWait
+	case request.Writes():
+		return limits.WriteWait
+	default:
+		return max(readWait, tokenWait(request)+hopPatience)
+	}
+}
+
+// grace is how long after its deadline an attempt that is under way may still finish. None starts in that time.
+//
+// A write that has queued for 2.5 s has half a second left, and a round of Raft on busy machines can take longer. To give
+// up then would leave its outcome unknown though nothing has failed. A leader that does fail ends the wait at once.
+func (j *job) grace() time.Duration {
+	if !j.isWrite() {
+		return 0
+	}
+	return max(limits.OutcomeWait, limits.TimeForSize(j.GetRequest().SizeVT()))
+}
+
+func (r *Router) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
+	if int(id) >= len(r.shards) {
+		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(r.shards)).Response())
+		return
+	}
+	r.askGroup(id, actor, request, reply)
+}
+
+func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
+	j := clientJob(group, actor, request, reply)
+	r.start(j, j.patience())
+}
+
+func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
+	return &job{
+		Question: &routerpb.Question{Actor: actor, Group: group, Body: &routerpb.Question_Request{Request: request}},
+		reply:    func(a *routerpb.Answer) { reply(a.Response) },
+	}
+}
+
+func (r *Router) start(j *job, patience time.Duration) {
+	j.began = r.m.Now()
+	j.deadline = j.began.Add(patience)
+	if request := j.GetRequest(); request != nil {
+		j.payer = quota.PayerFor(j.Actor, request)
+	}
+	if j.source == client {
+		r.advance(j)
+	} else {
+		r.receive(j)
+	}
+	if !j.answered() {
+		j.timeout = r.deadlines.At(j.deadline, func() { r.expire(j) })
+	}
+}
+
+// advance takes a job's next step.
+func (r *Router) advance(j *job) {
+	switch {
+	case j.answered():
+	case j.hops > 0 && r.m.Now() >= j.deadline:
+		r.expire(j)
+	case j.isOrder():
+		r.order(j)
+	case j.changes():
+		r.write(j)
+	default:
+		r.read(j)
+	}
+}
+
+func (r *Router) expire(j *job) {
+	switch {
+	case j.answered():
+	case j.out && r.m.Now() < j.deadline.Add(j.grace()):
+		j.timeout = r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
+	case j.out:
+		r.refuse(j, errNoAnswer())
+	case j.isWrite() && j.source != client:
+		r.decline(j, j.whyLate()) // The node that passed it on may have more time than it gave this one.
+	default:
+		r.respond(j, j.whyLate())
+	}
+}
+
+// whyLate returns the answer to a job whose time has run out. A write that has spent some of it in a queue was stopped
+// by load, even if it then also met a change of leader, or its last attempt expired on the link: without the queue it
+// would have had time for that. An owner that has really fallen silent is refused for that by forward, before time runs out.
+// A write with no fallback has met no obstacle, so it can only have been waiting for this node's loop or workers.
+func (j *job) whyLate() *pb.Response {
+	switch last := j.fallback.GetError().GetCode(); {
+	case j.isWrite() && (j.fallback == nil || j.queued && (last == pb.Code_CODE_UNAVAILABLE || last == pb.Code_CODE_OWNER_UNREACHABLE)):
+		return errShed().Response()
+	case j.fallback != nil:
+		return j.fallback
+	default:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no node that serves this answered in time; try again").Response()
+	}
+}
+
+func errNoAnswer() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "no answer came in time; retry, a write with the same idempotency key")
+}
+
+func (r *Router) refuse(j *job, e *pb.Error) { r.respond(j, e.Response()) }
+func (r *Router) respond(j *job, response *pb.Response) {
+	r.finish(j, &routerpb.Answer{Response: response})
+}
+
+// decline gives a job back to the node that sent it.
+func (r *Router) decline(j *job, why *pb.Response) {
+	r.finish(j, &routerpb.Answer{Response: why, Declined: !j.uncertain})
+}
+
+func (r *Router) finish(j *job, a *routerpb.Answer) {
+	if j.answered() {
+		return
+	}
+	if e := a.Response.GetError(); e != nil && j.uncertain {
+		e.OutcomeUnknown = true
+	}
+	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED {
+		e.LinkCut = r.Lease.Standing().LinkCut
+	}
+	if !j.changes() && j.source == client {
+		a.Response.Unconfirmed = a.Response.Unconfirmed || r.unconfirmed()
+	}
+	if j.changes() && j.source == nearNode {
+		r.clocked(a)
+	}
+	a.Floor = j.confirmed
+	reply := j.reply
+	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
+	j.timeout.Cancel()
+	r.intake.waiting.Remove(j.step)
+	j.readingIn.Remove(j.reading)
+	reply(a)
+}

@@ -1,0 +1,144 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// pass hands a job that this node cannot serve to one that may: the leader if this node knows it,
+// and otherwise each of the group's copies in turn.
+func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
+	if j.source != client {
+		r.decline(j, why)
+		return
+	}
+	if j.fallback == nil {
+		j.fallback = why
+	}
+	to, ok := r.nextHop(j, local)
+	j.hops++
+	if !ok {
+		r.pause(j)
+		return
+	}
+	if j.GetRequest() == nil || j.isOrder() { // Only an admin can cause these.
+		r.ask(j, local, to)
+		return
+	}
+	r.line.Await(to, j.payer, call.By(min(j.deadline, r.m.Now().Add(hopPatience))), func(room bool) {
+		if room && !j.answered() {
+			r.ask(j, local, to)
+		} else {
+			r.inTurn(j, r.advance)
+		}
+	})
+}
+
+func (r *Router) ask(j *job, local *shard.Shard, to machine.Peer) {
+	now := r.m.Now()
+	passed := func(a *routerpb.Answer) {
+		// A write that took so long to reach a node that answers has queued on its way there.
+		j.queued = j.queued || a.GetLate() && r.m.Now().Sub(now) >= transit
+		r.passed(j, to, a)
+	}
+	deadline, grace := j.hopDeadline(now)
+	if j.out = j.changes(); j.out {
+		switch {
+		case j.isOrder() && j.repeatable():
+			passed = r.watchDirectoryLeader(to, passed)
+		case !j.isOrder() && local == nil:
+			passed = r.watchDelegate(to, j.Group, passed)
+		}
+		r.askInTime(to, j.Question, deadline, grace, passed)
+	} else {
+		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
+		r.line.Ask(to, j.Question, deadline, passed)
+	}
+}
+
+// hopDeadline returns by when one node must start on the job, and how much longer its answer is waited for. It leaves time
+// to ask again if that is safe, in case a message is lost. The last attempt has all the time that the job has.
+func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Duration) {
+	switch request := j.GetRequest(); {
+	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable():
+	case !request.Writes():
+		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopPatience)), 0
+	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.FarWriteWait:
+		return now.Add(limits.FarWriteWait), hopPatience / 4
+	}
+	return j.deadline, j.grace()
+}
+
+func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
+	if j.answered() {
+		return
+	}
+	if a.GetResponse() == nil && !a.GetDeclined() && j.GetMove() == nil {
+		a = nil // an answer that says nothing is as good as none
+	}
+	if a.GetFloor() != 0 && !j.changes() {
+		r.floors[j.Group] = a.Floor // even a lower one: a group that forms anew counts from the start
+	}
+	if a.GetRemoteFloor() != 0 && !j.changes() {
+		r.remote.floors[j.Group] = a.RemoteFloor
+	}
+	j.uncertain = j.uncertain || j.out && a == nil
+	j.out = false
+	switch {
+	case a == nil && !j.repeatable():
+		r.giveUp(j)
+	case a == nil:
+		r.inTurn(j, r.advance)
+	case a.Declined:
+		j.fallback, j.queued = a.Response, j.queued || a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED
+		r.declined(j, to)
+	default:
+		r.finish(j, a)
+	}
+}
+
+// declined finds a job another node. A copy here says who leads now, or will be the first to hear.
+func (r *Router) declined(j *job, by machine.Peer) {
+	if j.isOrder() || !j.changes() || r.shards[j.Group].Load() == nil {
+		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.inTurn(j, r.advance) })
+	} else if leader, known := r.Directory.Resolve(r.leaders[j.Group]); known && leader != by {
+		r.advance(j)
+	} else {
+		r.pause(j)
+	}
+}
+
+func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
+	if j.isOrder() {
+		return r.Directory.Leader()
+	}
+	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {
+		return r.Directory.Resolve(local.Status().Leader)
+	}
+	atlas := r.Directory.Near()
+	if atlas == nil || local != nil && local.Status().Ready && j.changes() {
+		return machine.Peer{}, false // an election is under way, and this node will hear of its end first
+	}
+	copies := atlas.Shards[j.Group]
+	for i := range copies {
+		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && !r.replaced(m.Peer) && m.Name != r.m.Self().Name {
+			return m.Peer, true
+		}
+	}
+	return machine.Peer{}, false
+}
+
+// giveUp ends a job whose leader fell silent and which may not be repeated, once it can no longer
+// start there. An operator's word is weighed for some seconds before it is recorded, so it gets all its time.
+func (r *Router) giveUp(j *job) {
+	j.out = true
+	if j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
+		r.deadlines.At(r.m.Now().Add(transit), func() { r.refuse(j, errNoAnswer()) })
+	}
+}

@@ -1,0 +1,182 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// readsPerWorker is how many reads go off the loop together. Handing work over costs more than a read
+	// from memory does, but reads from a disk should overlap.
+	readsPerWorker = 32
+	runTime        = time.Millisecond
+	// workerBytes is what a worker may hold: a run of small answers, the largest page, and both of them encoded.
+	workerBytes = 16 << 20
+	// A bulkyAnswer ends its worker's run.
+	bulkyAnswer = 64 << 10
+)
+
+// readQueue is the reads that the loop has asked for: those of other nodes, those that have waited for a token, and what
+// writes need to know. Few are made at a time. When a cut heals, 4,096 lists that wait for one token are all due, at 4 MiB each.
+type readQueue struct {
+	waiting quota.Queue[reading]
+	idle    int  // how many more workers may run
+	due     bool // startReads will run soon
+	stalls  map[flow]*stall
+	// lastWait is how much of its time the last run spent on anything but its reads.
+	lastWait time.Duration
+}
+
+// flow is one payer's reads from one node.
+type flow struct {
+	asker asker
+	payer quota.Payer
+}
+
+// stall is a flow whose answers wait for the network. Once they are bulky, its further reads are held until they have all left.
+// To make those reads would only add to the answers that wait, at up to 4 MiB each.
+type stall struct {
+	bytes int
+	held  quota.Queue[reading]
+}
+
+// reading is one look at a local replica for a job.
+type reading struct {
+	job *job
+	// read runs off the loop, and returns the bytes of its answer. done follows on the loop, unless the job has been answered.
+	read func() int
+	done func()
+	size int
+	took time.Duration
+}
+
+// queueRead makes a job's read.
+func (r *Router) queueRead(j *job, s *shard.Shard) {
+	var (
+		request  = j.GetRequest()
+		response *pb.Response
+		answer   shard.Answer
+	)
+	read := reading{job: j, done: func() { r.consider(j, s, response, answer) }, read: func() int {
+		response, answer = s.Read(request)
+		return response.SizeVT()
+	}}
+	if request.GetDigest() != nil {
+		r.queueDigest(read)
+	} else {
+		r.enqueue(read)
+	}
+}
+
+// lookUp answers a question about a job off the loop.
+func (r *Router) lookUp(j *job, question func() bool, done func(yes bool)) {
+	var yes bool
+	r.enqueue(reading{job: j, done: func() { done(yes) }, read: func() int {
+		yes = question()
+		return 0
+	}})
+}
+
+// fetchTenant brings a tenant into its shard's cache, and then takes the job's step again.
+func (r *Router) fetchTenant(j *job, s *shard.Shard, tenant string) {
+	r.lookUp(j, func() bool { return s.FetchTenant(tenant) }, func(fetched bool) {
+		if fetched {
+			r.advance(j)
+		} else {
+			r.later(j, s.NotCaughtUp())
+		}
+	})
+}
+
+// enqueue has a worker make a read, in its payer's turn.
+func (r *Router) enqueue(read reading) {
+	q := &r.reads
+	read.job.readingIn, read.job.reading = &q.waiting, q.waiting.Push(read.job.payer, read)
+	if !q.due {
+		q.due = true
+		r.m.Soon(r.startReads)
+	}
+}
+
+func (r *Router) startReads() {
+	q := &r.reads
+	for q.due = false; q.idle > 0; {
+		run := r.nextRun()
+		if len(run) == 0 {
+			return
+		}
+		q.idle--
+		r.runReads(run, func() {
+			q.idle++
+			r.startReads()
+		})
+	}
+}
+
+func (r *Router) nextRun() (run []reading) {
+	for q := &r.reads; len(run) < readsPerWorker && !q.waiting.Empty(); {
+		read, _ := q.waiting.Pop(q.waiting.Next())
+		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.payer}]; s != nil && s.bytes >= bulkyAnswer {
+			j.readingIn, j.reading = &s.held, s.held.Push(j.payer, read)
+		} else {
+			run = append(run, read)
+		}
+	}
+	return run
+}
+
+// holdReads notes that an answer waits for the network, until the function that it returns is called.
+func (r *Router) holdReads(f flow, bytes int) (left func()) {
+	s := r.reads.stalls[f]
+	if s == nil {
+		s = &stall{}
+		r.reads.stalls[f] = s
+	}
+	s.bytes += bytes
+	return func() {
+		if s.bytes -= bytes; s.bytes == 0 {
+			delete(r.reads.stalls, f)
+			for read, found := s.held.Pop(f.payer); found; read, found = s.held.Pop(f.payer) {
+				r.enqueue(read)
+			}
+		}
+	}
+}
+
+func (r *Router) putBack(reads []reading) {
+	for _, read := range slices.Backward(reads) {
+		if j := read.job; !j.answered() {
+			j.readingIn, j.reading = &r.reads.waiting, r.reads.waiting.PushFront(j.payer, read)
+		}
+	}
+}
+
+// runReads makes reads off the loop until one is bulky or the run has taken its time, and puts back the rest.
+func (r *Router) runReads(run []reading, ended func()) {
+	// On a busy machine a run waits long for its worker, and then for the loop. It may work for as long as the last one
+	// waited, since with one read to a run the queue would never empty.
+	made, handedOver, mayTake := 0, r.m.Now(), max(runTime, r.reads.lastWait)
+	r.m.Go(func() {
+		began := r.m.Now()
+		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
+			read := &run[made]
+			read.size = read.read()
+			read.took = r.m.Now().Sub(began)
+			began = began.Add(read.took)
+		}
+	}, func() {
+		r.putBack(run[made:])
+		r.reads.lastWait = r.m.Now().Sub(handedOver)
+		for _, read := range run[:made] {
+			r.reads.lastWait -= read.took
+			if r.Usage.Charge(read.job.payer, read.took); !read.job.answered() {
+				read.done()
+			}
+		}
+		ended()
+	})
+}

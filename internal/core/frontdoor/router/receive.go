@@ -1,0 +1,70 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// asker is a node that has passed a read on, and the line that it came by.
+type asker struct {
+	line *line
+	peer machine.Peer
+}
+
+// leastPassedBytes has room for two of the largest commits.
+const leastPassedBytes = 64 << 20
+
+// receive starts a job that another node has passed on, from either region. That node has charged the caller, but
+// twenty nodes can each send their whole share to the one that leads a shard. So it is charged again here.
+func (r *Router) receive(j *job) {
+	request := j.GetRequest()
+	if request == nil || j.isOrder() { // Only an admin can cause these.
+		r.advance(j)
+		return
+	}
+	held := quota.Holding{Payer: j.payer, Bytes: quota.Weight(request, request.SizeVT())}
+	if request.MayAskEveryShard() {
+		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
+	}
+	if !r.passedMemory.Reserve(held) {
+		r.refuse(j, r.errNoMemory())
+		return
+	}
+	reply, changes := j.reply, j.changes()
+	j.reply = func(a *routerpb.Answer) {
+		if changes {
+			r.passedMemory.Release(held)
+			reply(a)
+		} else {
+			r.answerRead(j.asker, held, j.deadline, a, reply)
+		}
+	}
+	r.inTurn(j, r.advance)
+}
+
+// answerRead sends another node the answer to its read, in the payer's turn, and gives back the job's memory once it has left.
+// An answer that would have to wait, and that its payer has no memory for, is replaced by a refusal.
+func (r *Router) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
+	size := a.SizeVT()
+	line, left := to.line.ForAnswer(size), func() {}
+	if more := (quota.Holding{Payer: held.Payer, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
+		if r.passedMemory.Reserve(more) {
+			held.Bytes, left = size, r.holdReads(flow{to, held.Payer}, size)
+		} else {
+			line, a = to.line, &routerpb.Answer{Response: r.errNoMemory().Response()}
+		}
+	}
+	line.Await(to.peer, held.Payer, call.By(deadline), func(room bool) {
+		if r.passedMemory.Release(held); room {
+			reply(a)
+		}
+		left()
+	})
+}
+
+func (r *Router) errNoMemory() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", r.m.Self().Name)
+}

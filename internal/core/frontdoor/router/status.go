@@ -1,0 +1,149 @@
+package router
+
+import (
+	"fmt"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
+	r.survey(func(s *survey) {
+		standing := r.Lease.Standing()
+		status := &pb.StatusResponse{
+			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+		}
+		status.StrandedComplete, status.CopiesBehind = r.ledgerSettled(), s.copiesBehind
+		states := map[string]int{}
+		for _, report := range s.shards {
+			states[report.GetState()]++
+			status.StrandedComplete = status.StrandedComplete && report.GetStrandedComplete()
+			if report.GetLeader() == "" {
+				status.ShardsSilent++
+			}
+			if report != nil {
+				addShard(status, report, q.Shards)
+			}
+		}
+		if standing.Deposed == r.region { // the other region has taken every tenant
+			status.TenantsInTransit, status.TenantsInTransitNames = 0, nil
+		}
+		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
+		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
+		status.State = r.state(standing, status, states)
+		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
+		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
+	})
+}
+
+// silentNodes names the members that neither reported nor pulse. A survey passes over those that the
+// directory has as down, and a directory with no leader cannot note that one is back.
+func (r *Router) silentNodes(s *survey) (names []string) {
+	atlas := r.Directory.Near()
+	if atlas == nil || r.Traffic == nil {
+		return nil
+	}
+	heard := map[string]bool{}
+	for _, traffic := range s.traffic {
+		heard[traffic.GetNode()] = true
+	}
+	for _, m := range atlas.Members {
+		if !heard[m.Name] && !r.host.Up(m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
+	status.Tenants += report.Tenants
+	status.TenantsOwned += report.TenantsOwned
+	status.TenantsAway += report.TenantsAway
+	status.StrandedOpen += report.StrandedOpen
+	status.CreationsOpen += report.CreationsOpen
+	status.TenantsInTransit += report.TenantsInTransit
+	names := append(status.TenantsInTransitNames, report.TenantsInTransitNames...)
+	status.TenantsInTransitNames = names[:min(len(names), limits.NamedTenants)]
+	status.LossesOpen += report.LossesOpen
+	status.Link.BacklogEvents += report.BacklogEvents
+	status.Link.CatchUpSeconds = max(status.Link.CatchUpSeconds, report.CatchUpSeconds)
+	status.CatchingUp = status.CatchingUp || report.CatchingUp
+	if report.Stalled {
+		status.ShardsStalled++
+	}
+	if report.Alarm != "" {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("shard %d has halted: %s", report.Shard, report.Alarm))
+	}
+	if list {
+		status.Shards = append(status.Shards, report)
+	}
+}
+
+// state sums a region up in a word, from how many shards are in each state. No copy is ready of those with none.
+func (r *Router) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
+	switch {
+	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
+		return "rejoining"
+	case !r.Lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.shards) || r.mostlyLost(status):
+		return "fenced"
+	default:
+		return "serving"
+	}
+}
+
+// mostlyLost reports whether the region has lost most of its machines, and its shards with them. Shards
+// alone would not tell: they have no leader for a moment after any death.
+func (r *Router) mostlyLost(status *pb.StatusResponse) bool {
+	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.Directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
+}
+
+func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {
+	here, other := r.region.Name(), r.region.Other().Name()
+	raise := func(when bool, format string, args ...any) {
+		if when {
+			alarms = append(alarms, fmt.Sprintf(format, args...))
+		}
+	}
+	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
+	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
+	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.unconfirmed(),
+		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+
+			"if it may have, start it again, with empty disks if its own are gone", here, other)
+	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
+		"%s was down for some seconds, and takes no writes until it learns from %s or the witness that it was not taken over; "+
+			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)
+	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
+		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
+			"both regions may write the same tenants until they meet", here, other)
+	raise(standing.Skip.WasAbsent && !standing.LinkUp,
+		"%s had been down before it took over; if %s had taken over first, %[1]s may write under lower epochs than %[2]s did until they meet", here, other)
+	raise(standing.Vouched && !standing.FarDirectoryUp,
+		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
+	raise(!standing.LinkUp, "%s cannot be reached", other)
+	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
+		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
+	_, led := r.Directory.Leader() // only the directory's leader talks to the witness
+	raise(standing.Witness == "down" && led, "the witness cannot be reached, so there is no automatic failover")
+	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
+	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
+	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)
+	raise(shards["reseeding"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
+		"only %s can finish those re-seeds; if it is gone for good, see `homeport vouch disks --region %s`", other, here)
+	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
+	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
+	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
+		"puts writes that were provisionally called stranded back in force; see `homeport losses`", status.LossesOpen)
+	return alarms
+}
+
+func namesInTransit(status *pb.StatusResponse) string {
+	names := strings.Join(status.TenantsInTransitNames, ", ")
+	if unnamed := status.TenantsInTransit - uint64(len(status.TenantsInTransitNames)); unnamed > 0 {
+		return fmt.Sprintf("%s and %d more", names, unnamed)
+	}
+	return names
+}

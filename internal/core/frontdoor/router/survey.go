@@ -1,0 +1,224 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	surveyWait = 400 * time.Millisecond
+	// meshNodes is the largest region in which any node may ask all the others. In a larger one that
+	// would soon connect every pair, so one node surveys for all.
+	meshNodes = 16
+)
+
+// surveying lets callers share a survey, but only one that began after they asked: someone who has
+// just written and then sees no backlog can rely on it.
+type surveying struct {
+	running bool
+	next    []func(*survey)
+}
+
+// survey is what the region's nodes say of themselves.
+type survey struct {
+	// shards has each shard's leader's report or else a follower's; nil if no copy is ready.
+	shards       []*pb.ShardStatus
+	traffic      []*pb.NodeTraffic
+	alarms       []string
+	copiesBehind uint32
+}
+
+// askAll puts a question to every node, or to those that are not known to be down.
+func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
+	peers := []machine.Peer{r.m.Self().Peer}
+	if atlas := r.Directory.Near(); atlas != nil {
+		for _, m := range atlas.Members {
+			if m.Name != r.m.Self().Name && (evenDown || !m.Down) {
+				peers = append(peers, m.Peer)
+			}
+		}
+	}
+	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
+	for i, peer := range peers {
+		answered := func(a *routerpb.Answer) {
+			answers[i] = a
+			left--
+			if left == 0 {
+				done(answers)
+			}
+		}
+		if deadline := r.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
+			r.askInTime(peer, q, deadline, 0, answered)
+		} else {
+			r.line.Ask(peer, q, deadline, answered)
+		}
+	}
+}
+
+func (r *Router) report() *routerpb.Answer {
+	a := &routerpb.Answer{Alarms: r.Mirror.Alarms()}
+	for s := range r.Copies {
+		if s.Status().Ready {
+			a.Shards = append(a.Shards, r.Mirror.Report(s))
+		}
+	}
+	for _, c := range r.host.Copies() {
+		if c.Behind {
+			a.CopiesBehind++
+		}
+		a.Alarms = append(a.Alarms, r.damageAlarms(c)...)
+	}
+	if r.Traffic != nil {
+		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
+	}
+	for _, node := range r.host.Awaited() {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
+			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, r.region.Name()))
+	}
+	for _, node := range r.host.BrokenLinks() {
+		self := r.m.Self().Name // both ends use the same words, so that the link is listed once
+		a.Alarms = append(a.Alarms, fmt.Sprintf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
+			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
+	}
+	if r.host.Pressure().DiskFull {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
+	}
+	return a
+}
+
+// mostNamedLosses bounds a replica's alarms, since one bad file may have held thousands of records.
+const mostNamedLosses = 10
+
+// damageAlarms names what a replica cannot read and cannot get. The words leave out the node, so that each is listed once.
+func (r *Router) damageAlarms(c replica.CopyReport) (alarms []string) {
+	group, describe := "the directory", func(*engine.Damage) string { return "part of the directory" }
+	if c.ID != replica.DirectoryGroup {
+		group, describe = fmt.Sprint("shard ", c.ID), r.shards[c.ID].Load().Describe
+	}
+	if c.Held {
+		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", r.m.Self().Name, group))
+	}
+	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
+		alarms = append(alarms, fmt.Sprintf("damage to %s cannot be repaired from any replica within reach", describe(d)))
+	}
+	if more := len(c.Lost) - mostNamedLosses; more > 0 {
+		alarms = append(alarms, fmt.Sprintf("damage to %d more values of %s cannot be repaired either", more, group))
+	}
+	return alarms
+}
+
+// survey asks the region's surveyor, if it has one that answers, and otherwise every node.
+func (r *Router) survey(done func(*survey)) {
+	surveyor, ok := r.surveyor()
+	if !ok {
+		r.surveyHere(done)
+		return
+	}
+	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true}}}
+	// It may have to finish one survey before it begins this one.
+	r.line.Ask(surveyor, q, r.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
+		if a == nil {
+			r.surveyHere(done)
+			return
+		}
+		done(r.sum(a))
+	})
+}
+
+// surveyor returns a node that holds the directory, and is not its busy leader if that can be helped.
+func (r *Router) surveyor() (machine.Peer, bool) {
+	if atlas := r.Directory.Near(); atlas != nil && len(atlas.Members) > meshNodes {
+		for _, i := range slices.Backward(atlas.Directory) {
+			if m := atlas.Members[i]; !m.Down {
+				return m.Peer, m.Name != r.m.Self().Name
+			}
+		}
+	}
+	return machine.Peer{}, false
+}
+
+// surveyFor answers for the region as if it were one node.
+func (r *Router) surveyFor(answer func(*routerpb.Answer)) {
+	r.surveyHere(func(s *survey) {
+		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
+		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, CopiesBehind: s.copiesBehind})
+	})
+}
+
+func (r *Router) surveyHere(done func(*survey)) {
+	r.surveying.next = append(r.surveying.next, done)
+	if !r.surveying.running {
+		r.runSurvey()
+	}
+}
+
+func (r *Router) runSurvey() {
+	callers := r.surveying.next
+	r.surveying = surveying{running: len(callers) > 0}
+	if !r.surveying.running {
+		return
+	}
+	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
+		s := r.sum(answers...)
+		for _, done := range callers {
+			done(s)
+		}
+		r.runSurvey()
+	})
+}
+
+func (r *Router) sum(answers ...*routerpb.Answer) *survey {
+	s := &survey{shards: make([]*pb.ShardStatus, len(r.shards))}
+	for _, a := range answers {
+		s.add(a)
+	}
+	return s
+}
+
+func (s *survey) add(a *routerpb.Answer) {
+	for _, report := range a.GetShards() {
+		if int(report.Shard) < len(s.shards) {
+			s.shards[report.Shard] = merge(s.shards[report.Shard], report)
+		}
+	}
+	s.traffic = append(s.traffic, a.GetTraffic()...)
+	s.copiesBehind += a.GetCopiesBehind()
+	for _, alarm := range a.GetAlarms() {
+		if !slices.Contains(s.alarms, alarm) {
+			s.alarms = append(s.alarms, alarm)
+		}
+	}
+}
+
+// merge keeps the report of the later leader, with the lesser lag: what one copy has, the region has.
+func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
+	if best == nil {
+		return report
+	}
+	lag := min(best.LagSeconds, report.LagSeconds)
+	if report.RaftTerm > best.RaftTerm || report.RaftTerm == best.RaftTerm && report.Leader != "" {
+		best = report
+	}
+	best.LagSeconds = lag
+	return best
+}
+
+// Survey implements failover.Shards.
+func (r *Router) Survey(done func([]*pb.ShardStatus)) {
+	r.surveyHere(func(s *survey) {
+		leaders := slices.Clone(s.shards)
+		for i, report := range leaders {
+			if report.GetLeader() == "" {
+				leaders[i] = nil
+			}
+		}
+		done(leaders)
+	})
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// A replica that has restarted compares logs with every other voter, because a majority is not enough:
+//
+//  1. c is slow, so a write is acknowledged by a and b alone.
+//  2. All three lose power. b comes back on an older disk, and a is slow to boot.
+//  3. b and c go on without the write, which a still has.
+//
+// b and c see exactly the same if b's disk is current and a is gone for good. So they may do without a
+// only if something else shows that neither has forgotten anything. Each committed entry is then on one
+// of them, and plain Raft is safe. There are three kinds of evidence, from the strongest:
+//
+//   - Proof. The replica has stayed up since it caught up, or the watermark proves its disk current.
+//   - An operator's standing word that disks are never replaced by older copies (Config.VouchAfter). It
+//     says nothing of emptied disks, so each log records whether its replica has caught up since it was empty.
+//   - An operator's word on this occasion, which covers any disk (era.go).
+//
+// Only proof rules a loss out. On either word the group's Restart is Lossy, and a loss window is reported.
+
+// latecomersWait is how long even proved replicas wait for a silent voter. Without its report they could
+// not tell that it has stayed up, and would commit a Restart that says that none has.
+const latecomersWait = second
+
+// unheardTerms is how far a group raises its term when it goes on without a voter on an operator's word.
+//
+// If the word is false, the absent voter has been through terms that the others have forgotten. Say b is on an old disk,
+// and goes on with c in term 6, while a was only paused and still leads term 13. On its return Raft would prefer a and
+// its log, and so undo all that b and c had acknowledged meanwhile, and with it the Restart that reports the first loss.
+//
+// The amount is drawn from the nonces of those that go on, since a may have gone on without c in the same way.
+// A fixed amount would then put both histories in one term, where Raft takes them for one.
+func (g *Group) unheardTerms(others []string) uint64 {
+	const least = 1 << 20
+	drawn := g.nonce
+	for _, node := range others {
+		drawn ^= g.answer(node).Nonce
+	}
+	return least + drawn%least
+}
+
+func proved(r *replicapb.Report) bool { return r.GetSound() || r.GetIntact() }
+
+func presumed(r *replicapb.Report) bool { return proved(r) || r.GetPresumedIntact() }
+
+// lacking returns the voters for which there is no such evidence. That includes any that has not answered.
+func (g *Group) lacking(evidence func(*replicapb.Report) bool, voters []string) []string {
+	return slices.DeleteFunc(slices.Clone(voters), func(node string) bool {
+		if node == g.host.name {
+			return evidence(g.report())
+		}
+		return evidence(g.answer(node))
+	})
+}
+
+// mayHaveLost reports whether a committed entry could be gone. Each was on two voters at least, unless the
+// group has only one, so that takes two which may have forgotten it.
+func (g *Group) mayHaveLost(voters []string) bool {
+	unproved := len(g.lacking(proved, voters))
+	return unproved > 1 || unproved == len(voters)
+}
+
+// canSpare reports whether the group needs no operator to go on without this voter.
+func (g *Group) canSpare(node string, voters []string) bool {
+	others, waited := without(voters, node), g.host.now-g.suspectSince
+	if waited >= latecomersWait && len(g.lacking(proved, others)) == 0 {
+		return true
+	}
+	after := g.host.config.VouchAfter
+	return after > 0 && time.Duration(waited)*tick >= after && len(g.lacking(presumed, others)) == 0
+}
+
+// quorumOf returns those of the nodes that have answered, this one included, and whether they are
+// enough: all of them, or a majority, if the rest are down and can be spared or were vouched to be gone.
+func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
+	enough = true
+	for _, node := range nodes {
+		if node == g.host.name || g.answer(node) != nil {
+			present = append(present, node)
+		} else if g.host.Up(node) || !g.vouched && !g.host.Vouched() && !g.canSpare(node, nodes) {
+			enough = false
+		}
+	}
+	return present, enough && 2*len(present) > len(nodes)
+}
+
+// waitsInVain reports whether a voter that answered has since died, and the group may go on without it.
+//
+// Say c reported the longest log and was then destroyed. Its report would keep the floor above a and b
+// for ever, and neither could lead. So they must compare afresh, without it.
+func (g *Group) waitsInVain(voters []string) bool {
+	return slices.ContainsFunc(voters, func(node string) bool {
+		return g.answer(node) != nil && !g.host.Up(node) && (g.host.Vouched() || g.canSpare(node, voters))
+	})
+}
+
+// noteCaughtUp records in the log that the replica, whatever it may have lost before, now lacks nothing.
+// Its next answer waits for the note, since the leader may then make it a voter that the group cannot do without.
+func (g *Group) noteCaughtUp() {
+	if !g.log.head.CaughtUp {
+		g.log.head.CaughtUp = true
+		g.log.saveHead()
+		g.wrote = g.host.syncer.request()
+		g.host.turnSoon()
+	}
+}
+
+// noteForgotten is the opposite of noteCaughtUp.
+func (l *raftLog) noteForgotten() {
+	l.head.CaughtUp = false
+	l.saveHead()
+}
+
+// Awaited names the silent nodes that this node's replicas cannot go on without.
+func (h *Host) Awaited() (nodes []string) {
+	for _, g := range h.sorted {
+		if g.sound || g.outsider || g.leader != nil || h.now-g.suspectSince < 2*latecomersWait {
+			continue
+		}
+		nodes = union(nodes, slices.DeleteFunc(slices.Clone(g.picture().voters), h.Up))
+	}
+	return nodes
+}

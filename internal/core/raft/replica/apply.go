@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Nobody can tell from an entry what it will take to apply. A commit of 300 bytes may make every replica read and
+// write 24 MiB, and any read may have to wait for the disk. So shards are applied by workers, while the loop goes on
+// with heartbeats, votes and leases. What a job has done is invisible until the loop commits its batch.
+//
+// The directory alone is applied on the loop, and is never held: the lease depends on it, and it reads only memory.
+const (
+	// A job ends with the Raft entry that takes it past either of these, so that memory and answers keep up with it.
+	mostJobBytes = 4 << 20
+	mostJobTime  = 5 * time.Millisecond
+	// Waking a worker costs more than most jobs do, so those of one turn share a worker. A job has its own if it
+	// has this much to apply, or if its group's last one took this long.
+	ownWorkerBytes = 32 << 10
+	ownWorkerTime  = time.Millisecond
+)
+
+// applyJob applies some of one group's committed entries, as one batch.
+type applyJob struct {
+	group   *Group
+	batch   storage.Batch
+	offered []*raftpb.Entry
+	voids   []void
+	// reservedBytes is its part of the memory for large jobs.
+	reservedBytes int
+
+	// How far it got.
+	applied  *replicapb.Applied
+	bytes    int
+	began    machine.Instant
+	took     time.Duration
+	err      error
+	failedOn proposalID
+	diverged bool // see void.go
+}
+
+// startApplying starts a job for each group that has entries to apply, and may.
+func (h *Host) startApplying() {
+	var shared []*applyJob
+	waiting := h.unapplied
+	h.unapplied = nil
+	for _, g := range waiting {
+		g.listed = false
+		switch job := g.nextJob(); {
+		case job == nil:
+		case g.id == DirectoryGroup:
+			job.run()
+			job.finish()
+		case g.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
+			h.runJobs([]*applyJob{job})
+		default:
+			shared = append(shared, job)
+		}
+	}
+	if len(shared) > 0 {
+		h.runJobs(shared)
+	}
+}
+
+// applySoon lists the group for startApplying.
+func (g *Group) applySoon() {
+	if !g.listed {
+		g.listed = true
+		g.host.unapplied = append(g.host.unapplied, g)
+	}
+}
+
+// nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
+// log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
+func (g *Group) nextJob() *applyJob {
+	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled || g.stopAt != 0 && g.applied.Index >= g.stopAt {
+		return nil
+	}
+	if g.awaitsMemory() {
+		g.applySoon()
+		return nil
+	}
+	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied, voids: g.log.committedVoids(), reservedBytes: g.reservation()}
+	g.host.reservedBytes += job.reservedBytes
+	for _, request := range g.committed {
+		// If Raft was restarted during the last job, it offers that job's entries again.
+		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
+			job.offered = append(job.offered, request.Entries[i:]...)
+		}
+	}
+	if g.stopAt != 0 {
+		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > g.stopAt })
+	}
+	g.busySince = g.host.now
+	return job
+}
+
+func (h *Host) runJobs(jobs []*applyJob) {
+	h.m.Compute(h.whileOpen(func() {
+		for _, job := range jobs {
+			job.run()
+		}
+	}), func() {
+		for _, job := range jobs {
+			if !h.closed {
+				job.finish()
+			}
+		}
+	})
+}
+
+// Applying returns the time spent so far on applying the entries of groups that this node led.
+func (h *Host) Applying() time.Duration { return h.applying }
+
+func (j *applyJob) run() {
+	m := j.group.host.m
+	j.began = m.Now()
+	j.applied = &replicapb.Applied{
+		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
+		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
+	}
+	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
+		for i, e := range j.offered {
+			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(j.began) >= mostJobTime) || !j.take(e, yield) {
+				return
+			}
+		}
+	})
+	j.took = m.Now().Sub(j.began)
+}
+
+// take counts a Raft entry as applied, and yields what it holds for the state machine.
+func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
+	if e.GetTerm() != j.applied.Term {
+		endTerm(j.applied)
+	}
+	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
+	if nonce := nonceIn(e, kindMarker); j.meetsMarker(position{e.GetTerm(), e.GetIndex()}, nonce != 0) {
+		return !j.diverged && yield(Entry{Reassembled: nonce})
+	} else if nonce != 0 {
+		return yield(Entry{Superseded: true})
+	} else if roster := rosterIn(e); roster != nil {
+		j.applied.Roster = roster
+	} else if restart := restartIn(e); restart != nil {
+		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
+		return yield(Entry{Restart: restart})
+	} else if nonce := nonceIn(e, kindBranch); nonce != 0 {
+		return yield(Entry{Branch: nonce})
+	} else if v := voidIn(e); v != nil {
+		return j.pass(v)
+	} else if data := e.GetData(); holdsProposals(data) {
+		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
+			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
+				j.failedOn = p
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (j *applyJob) finish() {
+	g := j.group
+	defer g.release()
+	g.lastJobTook = j.took
+	if g.host.reservedBytes -= j.reservedBytes; j.reservedBytes > 0 {
+		g.host.turnSoon()
+	}
+	if g.noteFailure(j); g.erasing || !g.survives(j.err, "applying") {
+		return
+	}
+	g.keepSkipped()
+	before := g.roster()
+	if lastMark(j.applied.Lineage) != lastMark(g.applied.Lineage) {
+		g.log.saveHeadWith(j.applied)
+	}
+	g.applied = j.applied
+	if g.roster() != before && g.node != nil {
+		g.switchRoster(before)
+	}
+	g.reportApplied()
+	if g.lead != nil {
+		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
+		g.lead.stopwatch.apply(g.host.m, j)
+	}
+	began := g.host.m.Now()
+	if g.state.Applied(j.batch); g.lead != nil {
+		g.host.applying += j.took + g.host.m.Now().Sub(began)
+	}
+	g.sortKeys()
+	g.finishTurn()
+	g.checkpointIfAdvanced()
+	g.host.saveLargest()
+}
+
+// reportApplied tells Raft exactly how far the state machine has come, which may be the middle of a request, and frees
+// the entries that both are done with. Raft reads the others before it campaigns, and panics if they are not in memory.
+func (g *Group) reportApplied() {
+	for len(g.committed) > 0 && g.committed[0].Entries[0].GetIndex() <= g.applied.Index {
+		request := g.committed[0]
+		n := min(len(request.Entries), int(g.applied.Index+1-request.Entries[0].GetIndex()))
+		response := request.Responses[0]
+		response.Entries, request.Entries = request.Entries[:n], request.Entries[n:]
+		_ = g.node.Step(response)
+		if len(request.Entries) == 0 {
+			g.committed = slices.Delete(g.committed, 0, 1)
+		}
+	}
+	done := g.applied.Index
+	if g.node != nil {
+		done = min(done, g.node.BasicStatus().Applied) // It may have been restarted during the job, and have yet to offer them again.
+	}
+	g.log.release(g.applied.Index, done)
+}
+
+func dataBytes(entries []*raftpb.Entry) (n int) {
+	for _, e := range entries {
+		n += len(e.GetData())
+	}
+	return n
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// diskFormat is the version of everything in the data folder.
+const diskFormat = 10
+
+// What the data folder holds.
+const (
+	lockFile     = "LOCK"
+	identityFile = "IDENTITY"
+	reserveFile  = "RESERVE"
+	diskNameFile = "copies/NAME" // see watermark.go
+	storeFolder  = "copies/store"
+	logFolder    = "copies/log"
+)
+
+// identity says whose a data folder is.
+type identity struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Region  string `json:"region"`
+	Node    string `json:"node"`
+	Shards  int    `json:"shards"` // zero if the folder does not say
+}
+
+func identityOf(self machine.Sender, c Config) identity {
+	return identity{Format: diskFormat, Cluster: c.Cluster, Region: self.Site.String(), Node: self.Name, Shards: c.Shards}
+}
+
+func (id identity) String() string {
+	return fmt.Sprintf("node %q in %s of cluster %q", id.Node, id.Region, id.Cluster)
+}
+
+// folder is a data folder that this process has locked and found to be its own.
+type folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
+	f := &folder{fs: fs, dir: dir}
+	if err := durable.MakeFolder(fs, dir); err != nil {
+		return nil, fmt.Errorf("creating the data folder: %w", err)
+	}
+	var err error
+	if f.lock, err = fs.Lock(f.path(lockFile)); err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", dir, err)
+	}
+	if err := f.claim(self); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func (f *folder) claim(self identity) error {
+	text, err := durable.ReadFile(f.fs, f.path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.writeIdentity(self)
+	}
+	if err != nil {
+		return err
+	}
+	var owner identity
+	switch err := json.Unmarshal(text, &owner); {
+	case err != nil:
+		// Whose data this is cannot be told, so it is neither used nor thrown away.
+		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.path(identityFile), err)
+	case owner.Format != self.Format:
+		return fmt.Errorf("the data folder %s has format %d, and this version reads format %d", f.dir, owner.Format, self.Format)
+	case owner.String() != self.String():
+		return fmt.Errorf("the data folder %s belongs to %s, but this is %s", f.dir, owner, self)
+	case owner.Shards != 0 && owner.Shards != self.Shards:
+		return fmt.Errorf("shards: the data folder %s was made for %d, not %d; set that, or empty the folder if it never joined its cluster",
+			f.dir, owner.Shards, self.Shards)
+	}
+	return nil
+}
+
+func (f *folder) writeIdentity(self identity) error {
+	text, err := json.Marshal(self)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.fs, f.path(identityFile), append(text, '\n'))
+}
+
+func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f *folder) close() error { return f.lock.Close() }

@@ -1,0 +1,392 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Damage to the log costs only the records that it hits. A start reads on past it (replay.go), and so finds each group's
+// entries in fragments. Most join up again by themselves, since what was hit was another group's, or is in a checkpoint
+// already. For the rest, the replica asks the group's other replicas for the entries in the gap, before it tells
+// anyone how long its log is. Were it to cut its log off at the gap instead, three replicas that were each hit
+// in a different entry would together lose all that came after the last of those.
+//
+// Any replica may be asked, whatever state it is in. Two logs that have an entry of the same index and term are the
+// same up to there, so the first entry after the gap is all that is needed to tell whose entries are the right ones.
+//
+// The others may have the gap's entries only in their checkpoints, and then it cannot be filled. But this replica may have
+// the only copy of the last entries beyond it. So it sends those along, and a replica whose log they carry on takes them.
+// What is still beyond a gap after that is given up, and its writes go to the ledger (rescue.go).
+
+// fragment is consecutive entries of a log.
+type fragment struct {
+	first uint64
+	slots []slot
+	// entries is nil as the log is replayed. Later it has one for each slot, which is nil if that has not been read.
+	entries []*raftpb.Entry
+	// termBefore is that of the entry that the first one followed, or zero if that is not known.
+	termBefore uint64
+}
+
+func (f *fragment) last() position {
+	return position{f.slots[len(f.slots)-1].term, f.first + uint64(len(f.slots)) - 1}
+}
+
+// termAt returns zero for an index that the fragment lacks.
+func (f *fragment) termAt(index uint64) uint64 {
+	if i := index - f.first; i < uint64(len(f.slots)) {
+		return f.slots[i].term
+	}
+	return 0
+}
+
+// termFollowedBy returns the term of the entry before an index, or zero if that is not known.
+func (f *fragment) termFollowedBy(index uint64) uint64 {
+	if index == f.first {
+		return f.termBefore
+	}
+	return f.termAt(index - 1)
+}
+
+// continuation returns the index from which a fragment is known to carry the log on, or zero.
+//
+// That an entry has the next index is not enough. The log may end in an entry that a later leader replaced, and the
+// record that replaced it may be the one that is damaged.
+func (l *raftLog) continuation(f *fragment) uint64 {
+	commit := min(l.head.Commit, l.last().index)
+	for i := min(l.last().index, f.last().index); i >= max(f.first, l.head.BaseIndex); i-- {
+		if l.holds(position{f.termAt(i), i}) {
+			if i < commit {
+				return 0
+			}
+			return i + 1
+		}
+	}
+	before, first := f.first-1, f.slots[0].term
+	if term, err := l.Term(before); err == nil && (before == commit && term <= first || before > commit && (term == first || term == f.termBefore)) {
+		return f.first
+	}
+	return 0
+}
+
+// join adds to the log whatever fragments carry it on, and drops those that would not make it any better.
+func (l *raftLog) join() {
+	for i := 0; i < len(l.fragments); i++ {
+		f := l.fragments[i]
+		if l.last().before(f.last()) {
+			from := l.continuation(f)
+			if from == 0 {
+				continue
+			}
+			if l.cut(from); f.entries != nil {
+				l.append(f.entries[from-f.first:])
+			} else {
+				l.slots = append(l.slots, f.slots[from-f.first:]...)
+			}
+			l.adoptTerm(l.last().term)
+		}
+		l.fragments, i = slices.Delete(l.fragments, i, i+1), -1
+	}
+}
+
+// load makes the entries after applied the unapplied ones. It is given those from there or earlier that are no longer in
+// memory, and reports whether none is missing. One that could not be read makes a gap.
+func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool) {
+	if applied.Index < l.head.BaseIndex {
+		l.alignWith(applied)
+		return false
+	}
+	all := l.from(max(min(older.first, applied.Index+1), l.head.BaseIndex+1))
+	for i, e := range all.entries {
+		if index := all.first + uint64(i); e == nil && older.termAt(index) == all.slots[i].term {
+			all.entries[i] = older.entries[index-older.first]
+		}
+	}
+	before, unapplied := all.split(applied.Index + 1)
+	l.recent, l.rosters, l.restarts, l.voids = nil, nil, nil, nil
+	if pieces := before.readable(); len(pieces) > 0 && pieces[len(pieces)-1].last().index == applied.Index {
+		l.recent = slices.Clone(pieces[len(pieces)-1].entries)
+	}
+	l.keepUnreadable(append([]*fragment{unapplied}, l.fragments...)...)
+	pieces, kept := unapplied.readable(), 0
+	if len(pieces) > 0 && pieces[0].first == unapplied.first {
+		l.remember(pieces[0].entries)
+		pieces, kept = pieces[1:], len(pieces[0].slots)
+	}
+	l.slots = l.slots[:len(l.slots)-len(unapplied.slots)+kept]
+	l.head.Commit = min(l.head.Commit, l.last().index)
+	l.fragments = append(pieces, readable(l.fragments)...)
+	l.keepFragments()
+	return kept == len(unapplied.slots)
+}
+
+// readAtStart reads what load needs, and the fragments. It blocks.
+func (l *raftLog) readAtStart(applied uint64) (unapplied *fragment) {
+	unapplied = l.from(applied + 1)
+	l.store.reader().fill(append([]*fragment{unapplied}, l.fragments...)...)
+	return unapplied
+}
+
+// fill reads the entries that some fragments lack, as far as it can, and closes the reader. It blocks.
+func (s *logStore) fill(fragments ...*fragment) {
+	defer func() { _ = s.close() }()
+	for _, f := range fragments {
+		if f.entries == nil {
+			f.entries = make([]*raftpb.Entry, len(f.slots))
+		}
+		for i, e := range f.entries {
+			if e == nil {
+				f.entries[i] = s.openAndRead(f.slots[i].at)
+			}
+		}
+	}
+}
+
+// split returns the entries before an index, which is from the first to one past the last, and the rest.
+func (f *fragment) split(index uint64) (before, rest *fragment) {
+	n := index - f.first
+	return &fragment{f.first, f.slots[:n:n], f.entries[:n:n], f.termBefore}, &fragment{index, f.slots[n:], f.entries[n:], f.termFollowedBy(index)}
+}
+
+// readable returns the stretches of a fragment that have been read.
+func (f *fragment) readable() (pieces []*fragment) {
+	for len(f.slots) > 0 {
+		n := slices.Index(f.entries, nil)
+		if n < 0 {
+			return append(pieces, f)
+		}
+		if piece, _ := f.split(f.first + uint64(n)); n > 0 {
+			pieces = append(pieces, piece)
+		}
+		_, f = f.split(f.first + uint64(n) + 1)
+	}
+	return pieces
+}
+
+func readable(fragments []*fragment) (pieces []*fragment) {
+	for _, f := range fragments {
+		pieces = append(pieces, f.readable()...)
+	}
+	return pieces
+}
+
+func (l *raftLog) hasGap() bool { return len(l.fragments) > 0 }
+
+// gapSearch is how far a replica has come in asking for what lies before its first fragment.
+type gapSearch struct {
+	busy    bool
+	lacking []string // nodes that have answered without it
+	scraps  [][]byte // what those sent instead
+	turn    int
+	// overheard is the newest roster that another replica has reported meanwhile.
+	overheard *replicapb.Roster
+}
+
+// overhear takes all that a replica with a gap can use of a report, which it may not answer yet.
+func (s *gapSearch) overhear(r *replicapb.Report) {
+	if r.GetRoster().GetIndex() > s.overheard.GetIndex() {
+		s.overheard = r.Roster
+	}
+}
+
+// gapDonors lists the nodes to ask for a gap's entries.
+//
+// The damage may have taken every roster too. The replica cannot wait for its placement to name the others: that comes
+// from the directory, which after a restart waits for this node's report if it is a voter. So it asks those that wait for it.
+func (g *Group) gapDonors() []string {
+	if known := g.fellows(); len(known) > 0 {
+		return known
+	}
+	return without(g.gapSearch.overheard.GetVoters(), g.host.name)
+}
+
+// fillGap runs once a tick while the log has a gap. It waits for the nodes that a comparison of logs would wait for.
+func (g *Group) fillGap() {
+	h, s, f := g.host, &g.gapSearch, g.log.fragments[0]
+	others := without(g.gapDonors(), s.lacking...)
+	up := slices.DeleteFunc(slices.Clone(others), func(node string) bool { return !h.want(node).up() })
+	switch {
+	case s.busy:
+	case len(up) > 0:
+		s.busy = true
+		s.turn++
+		node := up[s.turn%len(up)]
+		request := &replicapb.GapRequest{
+			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, Mark: lastMark(g.applied.Lineage),
+		}
+		request.TailIndex, request.Tail = f.tail()
+		request.TermBefore, request.TailTermBefore = f.termBefore, f.termFollowedBy(request.TailIndex)
+		h.gaps.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
+			if s.busy = false; reply != nil && !h.closed && !g.erasing {
+				g.receiveGap(node, f, reply)
+			}
+		})
+	case len(others) == 0 && (len(s.lacking) > 0 || g.placement != nil) || h.Vouched() || g.unplaced():
+		g.dropFragment(f)
+	}
+}
+
+// dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
+func (g *Group) dropFragment(f *fragment) {
+	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
+	g.gapSearch = gapSearch{turn: g.gapSearch.turn}
+	g.log.giveUp(f)
+}
+
+// tail encodes as many of the last entries as one message may carry.
+func (f *fragment) tail() (first uint64, encoded [][]byte) {
+	n := len(f.entries)
+	for size := 0; n > 0 && size < inflightBytes; n-- {
+		size += len(f.entries[n-1].GetData())
+	}
+	for _, e := range f.entries[n:] {
+		encoded = append(encoded, appendEntry(nil, e))
+	}
+	return f.first + uint64(n), encoded
+}
+
+// decodeFragment returns nil if there are no entries, or if one is malformed.
+func decodeFragment(first, termBefore uint64, encoded [][]byte) *fragment {
+	f := &fragment{first: first, termBefore: termBefore}
+	for i, bytes := range encoded {
+		d := decoder{rest: bytes}
+		e := d.entry(first + uint64(i))
+		if d.bad {
+			return nil
+		}
+		f.slots, f.entries = append(f.slots, slot{e.GetTerm(), location{size: uint32(len(bytes))}}), append(f.entries, e)
+	}
+	if len(f.slots) == 0 {
+		return nil
+	}
+	return f
+}
+
+// adoptTail lengthens the log of a replica that has yet to compare logs, as an append from the entries' leader would have.
+func (g *Group) adoptTail(f *fragment) {
+	if l := g.log; f != nil && !g.compared && !g.installing && l.last().before(f.last()) && l.continuation(f) != 0 {
+		l.fragments = append(l.fragments, f)
+		l.join()
+		l.keepFragments()
+	}
+}
+
+func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
+	slices.Reverse(reply.Entries)
+	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.TermBefore, reply.Entries); {
+	case found != nil:
+		g.extendFragment(from, f, found)
+	case reply.Leading: // it has all that was ever committed, and will send that
+		g.dropFragment(f)
+	default:
+		g.gapSearch.lacking = append(g.gapSearch.lacking, from)
+		if len(reply.Scraps) > 0 {
+			for _, body := range reply.Scraps {
+				g.gapSearch.scraps = append(g.gapSearch.scraps, slices.Clone(body))
+			}
+			g.combineScraps(from, f)
+		}
+	}
+}
+
+// extendFragment puts the entries that were found just before a fragment at its front.
+func (g *Group) extendFragment(from string, f, found *fragment) {
+	f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
+	f.termBefore, g.gapSearch = found.termBefore, gapSearch{turn: g.gapSearch.turn}
+	g.log.join()
+	g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
+	g.log.keepFragments()
+	if !g.log.hasGap() {
+		g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
+	}
+}
+
+func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer func(*replicapb.GapReply)) {
+	g := h.groups[GroupID(request.Group)]
+	if g == nil || h.closed || g.erasing {
+		answer(&replicapb.GapReply{})
+		return
+	}
+	if len(request.GivenUp) > 0 {
+		g.answerRescue(request.GivenUp, answer)
+		return
+	}
+	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
+	var found []*fragment
+	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
+	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
+		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
+		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)
+	}
+	if g.sound {
+		kept = l.keptEntries() // the group has gone on, perhaps in the same terms
+	}
+	h.offLoop(func() error {
+		reader.fill(found...)
+		supply(reply, found)
+		for k, found := range kept {
+			if len(reply.Entries) > 0 {
+				break
+			} else if ofHistory(request.Mark, k, found) {
+				supply(reply, leadingUpTo(found, request))
+			}
+		}
+		if len(reply.Entries) == 0 {
+			for _, s := range scraps {
+				reply.Scraps = append(reply.Scraps, s.body())
+			}
+		}
+		return nil
+	}, func(error) { answer(reply) })
+}
+
+// supply fills a reply with the longest run of entries that some fragments have between them. They all end at the same index.
+func supply(reply *replicapb.GapReply, found []*fragment) {
+	for _, f := range found {
+		for i := len(f.entries) - 1 - len(reply.Entries); i >= 0 && f.entries[i] != nil; i-- {
+			reply.Entries = append(reply.Entries, appendEntry(nil, f.entries[i]))
+			reply.TermBefore = f.termFollowedBy(f.first + uint64(i))
+		}
+	}
+}
+
+// leadingUpTo returns copies of what some fragments have of the asker's gap, back from its end, up to a reply's worth.
+func leadingUpTo(fragments []*fragment, gap *replicapb.GapRequest) (found []*fragment) {
+	next, termBefore, after := position{gap.Term, gap.Index}, gap.TermBefore, gap.Commit
+	for _, f := range fragments {
+		// Entries of one term are all one leader's, so the one before will also do if it is of that term.
+		// So will one of the term that the asker knows it to have.
+		if before := f.termAt(next.index - 1); before == 0 || before != next.term && before != termBefore && f.termAt(next.index) != next.term {
+			continue
+		}
+		first := next.index
+		for size := 0; first > max(f.first, after+1) && size < repairBytes; first-- {
+			size += int(f.slots[first-1-f.first].at.size)
+		}
+		f, _ = f.split(next.index)
+		_, f = f.split(first)
+		found = append(found, &fragment{first: first, slots: slices.Clone(f.slots), entries: slices.Clone(f.entries), termBefore: f.termBefore})
+	}
+	return found
+}
+
+func entriesOf(fragments []*fragment) (entries []*raftpb.Entry) {
+	for _, f := range fragments {
+		entries = append(entries, f.entries...)
+	}
+	return entries
+}
+
+// from returns a copy of the log from an index on, with the entries that are in memory.
+func (l *raftLog) from(index uint64) *fragment {
+	f := &fragment{first: index, slots: slices.Clone(l.slots[index-l.head.BaseIndex-1:])}
+	f.termBefore, _ = l.Term(index - 1) // it is the base or later
+	f.entries = make([]*raftpb.Entry, len(f.slots))
+	n := min(len(f.slots), len(l.recent))
+	copy(f.entries[len(f.slots)-n:], l.recent[len(l.recent)-n:])
+	return f
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// This file gathers what succession.go needs to choose a leader, and carries out its choice.
+
+const (
+	handOverTime = second / 2
+	handOverRest = 3 * second // after a failure, whatever the claim
+	// returnsLast is how long a replica remembers its returns, after the latest.
+	returnsLast = 4 * longestWait
+)
+
+// fitness is what a replica has last declared of itself.
+type fitness struct {
+	handicap handicap
+	lagging  bool
+	commit   uint64 // at that time
+}
+
+// reviewFitness runs before each round of pulses. A replica lags if it has not applied what was committed at the round before.
+func (h *Host) reviewFitness() {
+	for _, g := range h.sorted {
+		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
+		own := handicap{diskFull: h.pressure.Load().OnReserve, slow: h.slow() && g.id != DirectoryGroup}
+		if h.config.Handicap != nil {
+			own.linkFaults = h.config.Handicap(g.id)
+		}
+		g.fitness = fitness{handicap: own, lagging: g.applied.Index < g.fitness.commit, commit: g.log.head.Commit}
+		if g.lead != nil && own != (handicap{}) {
+			g.wake()
+		}
+	}
+}
+
+// handicapsFor lists what a peer should know. While all is well that is nothing.
+func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
+	for _, g := range h.sorted {
+		if own := g.fitness.handicap; (own != handicap{} || g.fitness.lagging) && slices.Contains(g.placement, p.name) {
+			list = append(list, &replicapb.Handicap{
+				Group: uint32(g.id), DiskFull: own.diskFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.fitness.lagging,
+			})
+		}
+	}
+	return list
+}
+
+func (p *peer) hearHandicaps(list []*replicapb.Handicap) {
+	clear(p.handicaps)
+	for _, h := range list {
+		p.handicaps[GroupID(h.Group)] = h
+	}
+}
+
+func (g *Group) ownHandicap() handicap {
+	own := g.fitness.handicap
+	own.unable = g.host.syncer.stalled() || g.unplaced()
+	return own
+}
+
+// candidateOn describes a peer's replica as its pulses do.
+func (g *Group) candidateOn(p *peer) candidate {
+	declared := p.handicaps[g.id]
+	return candidate{
+		name: p.name, first: slices.Index(g.placement, p.name) == 0, lagging: declared.GetLagging(),
+		handicap: handicap{unable: p.stalled, diskFull: declared.GetDiskFull(), linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow()},
+	}
+}
+
+// placedVoters lists the other voters that are placed and up, in the placement's order.
+func (g *Group) placedVoters() (peers []*peer) {
+	for _, node := range g.placement {
+		if p := g.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(g.roster().GetVoters(), node) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// replaceable reports whether a follower could lead at once.
+func (g *Group) replaceable() bool {
+	return slices.ContainsFunc(g.placedVoters(), func(p *peer) bool { return !p.stalled && g.caughtUp(p.name) })
+}
+
+// standingClaim is a follower's claim, and when it began.
+type standingClaim struct {
+	claim claim
+	since ticks
+}
+
+// reviewClaims returns the followers that have a claim to lead. Any other's starts anew when it next has one.
+func (g *Group) reviewClaims(own handicap) (claimants []candidate) {
+	l, now := g.lead, g.host.now
+	before := l.claims
+	l.claims = map[string]standingClaim{}
+	for _, p := range g.placedVoters() {
+		c := g.candidateOn(p)
+		if why := c.claimAgainst(own); why != noClaim {
+			standing := before[p.name]
+			if standing.claim != why {
+				standing = standingClaim{why, now}
+			}
+			l.claims[p.name], c.claimedFor, c.caughtUp = standing, now-standing.since, g.caughtUp(p.name)
+			claimants = append(claimants, c)
+		}
+	}
+	return claimants
+}
+
+// tendHandOver moves leadership to where it should be, and reports whether it may have to move yet.
+func (g *Group) tendHandOver() bool {
+	h, l, own := g.host, g.lead, g.ownHandicap()
+	if l.successor != nil {
+		if h.now > l.handOverBy {
+			g.callOffHandOver()
+		}
+		return true
+	}
+	if own == (handicap{}) && (g.placement == nil || g.placement[0] == h.name) {
+		l.claims, l.failures = nil, 0
+		return false
+	}
+	if h.now-g.returnedAt > returnsLast {
+		g.returns = 0
+	}
+	next, why := chooseSuccessor(own, g.reviewClaims(own), backoff{failures: l.failures, returns: g.returns, idle: h.turnaround.mean == 0})
+	if why == noClaim || h.now < l.handOverAt {
+		return true
+	}
+	if why == claimFirst && l.failures == 0 {
+		g.returns, g.returnedAt = g.returns+1, h.now
+	}
+	g.logger().Info("handing over", "to", next.name, "because", string(why),
+		"disk_full", own.diskFull, "link_faults", own.linkFaults, "slow", own.slow)
+	g.beginHandOver(h.peer(next.name))
+	return true
+}
+
+func (g *Group) callOffHandOver() {
+	h, l := g.host, g.lead
+	g.node.TransferLeader(raftID(h.name))
+	l.successor, l.handOverAt = nil, h.now+handOverRest
+	l.claims, l.failures = nil, l.failures+1
+	l.branched = false // the successor may yet be elected, without what follows
+	g.touch()
+}
+
+func (g *Group) beginHandOver(to *peer) {
+	g.lead.successor, g.lead.handOverBy = to, g.host.now+handOverTime
+	g.wake()
+	g.touch()
+}
+
+// handOver lets the successor campaign once every proposal has been applied here, so that a planned
+// change of leader leaves no outcome unknown.
+func (g *Group) handOver() {
+	l := g.lead
+	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && g.applied.Index == g.log.last().index {
+		if g.node.BasicStatus().LeadTransferee != l.successor.id {
+			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with the election.
+			l.handOverBy = g.host.now + handOverTime
+		}
+		g.node.TransferLeader(l.successor.id)
+	}
+}

@@ -1,0 +1,303 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// Config says where a Host keeps its copies and how it finds their peers and state machines.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Cluster string
+	// Shards is only kept with the folder, so that a node cannot come back with another count.
+	Shards int
+	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
+	NewJob func() (rest func())
+	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.
+	MemoryBytes int64
+	// JobBytes, unless zero, is the memory for applying entries that need much of it (largejobs.go).
+	JobBytes        int
+	Resolve         func(node string) (machine.Peer, bool)
+	NewStateMachine func(*Group) StateMachine
+	// Handicap, if set, counts this node's troubles in reaching the other region for a group. See succession.go.
+	Handicap func(GroupID) uint32
+	// RemoteReplicas, if set, returns the nodes of the other region that have a replica of a shard, and can be reached.
+	RemoteReplicas func(shard uint32) []machine.Peer
+	// CanReseed, if set, reports whether the other region is within reach, and has all that a replica with this summary can no longer hand over. See reassemble.go.
+	CanReseed func(_ GroupID, summary []byte) bool
+	// Unsent must be set with CanReseed, and follows that. It lists what replicas with these summaries had, and the other region lacks.
+	Unsent func(_ GroupID, summaries [][]byte) Checklist
+	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
+	Recall func(id GroupID, keys storage.Reader, key []byte, size int) iter.Seq[[]byte]
+	// Splice, if set, returns a shard's value without what another replica has put under the key before it, which may be nil. See merge.go.
+	Splice func(id GroupID, previous, key, value []byte) []byte
+	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.
+	// It returns nil for each that it cannot. See rebuild.go.
+	Rebuild func(id GroupID, keys storage.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte
+	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
+	Watermark []byte
+	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.
+	// A group then goes on without a voter that has been silent for so long. See absent.go.
+	VouchAfter time.Duration
+}
+
+// Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.
+type Host struct {
+	m      machine.Machine
+	config Config
+	name   string
+
+	folder     *folder
+	reserve    *reserve
+	store      *storage.Store
+	logs       *logStore
+	syncer     syncer
+	watermark  watermark
+	turnaround turnaround
+	rounds     *machine.Throttle
+	proposing  []*Group // in the next round
+	proposed   proposalCount
+	respite    respite
+
+	saving     bool
+	compacting bool
+	retiring   bool
+
+	groups        map[GroupID]*Group
+	sorted        []*Group // replaced, never changed, so that it can be ranged over while groups come and go
+	touched       []*Group // for the next turn
+	awake         []*Group // for the next tick
+	unapplied     []*Group // that may have committed entries, and no job
+	reservedBytes int      // by the large jobs under way
+	turnDue       bool
+	applying      time.Duration
+
+	peers     map[uint64]*peer // by Raft ID
+	peerList  []*peer
+	rollCalls *call.Line[replicapb.RollCall, replicapb.RollAnswer, *replicapb.RollCall, *replicapb.RollAnswer]
+	repairs   *call.Line[replicapb.RepairRequest, replicapb.RepairReply, *replicapb.RepairRequest, *replicapb.RepairReply]
+	gaps      *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
+	repaired  uint64
+
+	now          ticks
+	vouchedUntil ticks
+	sending      []*outgoing
+	receiving    int // snapshots
+	warnOfRoomAt ticks
+
+	readyUntil atomic.Int64 // an Instant
+	pressure   atomic.Pointer[Pressure]
+	probing    bool
+	liveBytes  map[engine.SpaceID]uint64
+
+	// working is held for reading by work off the loop, so that Close can wait for it.
+	working sync.RWMutex
+	closed  bool
+}
+
+// ticks is time as the loop has lived it. It stands still while the process is paused or starved,
+// so that a node never blames its own absence on its peers.
+type ticks int64
+
+const (
+	tick   = 50 * time.Millisecond
+	second = ticks(time.Second / tick)
+)
+
+// Open opens the data folder and every copy in it.
+func Open(m machine.Machine, c Config) (*Host, error) {
+	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
+	h.syncer = syncer{host: h, open: 1}
+	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
+	h.pressure.Store(&Pressure{})
+
+	copies, err := h.openDisk()
+	if err != nil {
+		return nil, explain(err, c.Dir)
+	}
+	current := h.openWatermark(copies)
+	for _, stored := range copies {
+		stored.intact = current && stored.log.head.CaughtUp
+		h.openGroup(stored)
+	}
+
+	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
+	m.Handle(machine.TopicLeaseRaft, h.unlessClosed(h.receiveBatch))
+	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
+	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
+	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
+	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
+	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
+	h.probeDisk()
+	m.After(tick, h.tick)
+	return h, nil
+}
+
+// Place says where a group should be; nodes[0] should lead it. If this node is named, it gets a
+// copy. If it is not, its copy is deleted once the group's leader has let it go.
+func (h *Host) Place(id GroupID, nodes []string) {
+	g := h.groups[id]
+	if g == nil {
+		if h.closed || !slices.Contains(nodes, h.name) {
+			return
+		}
+		g = h.openGroup(h.emptyCopy(id))
+	}
+	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
+		return
+	}
+	g.placement = slices.Clone(nodes)
+	g.meetPeers()
+	g.nextPoll = 0
+	g.wake()
+	h.reviewReadiness()
+}
+
+// CopyReport describes one copy.
+type CopyReport struct {
+	ID     GroupID
+	Status Status
+	// Behind says that it is not current, or does not vote yet, and so keeps its node from being ready.
+	Behind bool
+	// Voters are those that this copy knows of.
+	Voters []string
+	// Settled is set on the leader, once the voters are the placement and all have caught up.
+	Settled bool
+	// Damaged counts the values that cannot be read, and one for a damaged index. Held says that they stop it applying.
+	Damaged int
+	Held    bool
+	// Lost are the values that no replica within reach has supplied.
+	Lost []*engine.Damage
+}
+
+// Copies describes this node's copies, in order of ID.
+func (h *Host) Copies() []CopyReport {
+	reports := make([]CopyReport, 0, len(h.sorted))
+	for _, g := range h.sorted {
+		if !g.erasing {
+			roster, _ := g.committedRoster()
+			voters := slices.Clone(roster.GetVoters())
+			reports = append(reports, CopyReport{
+				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled(),
+				Damaged: g.repair.damaged, Held: g.held != nil && !g.abandoned(), Lost: g.LostValues(),
+			})
+		}
+	}
+	return reports
+}
+
+// Close tells the peers, so that they elect new leaders at once, and closes the store. Nothing may
+// read the store from then on.
+func (h *Host) Close() error {
+	if h.closed {
+		return nil
+	}
+	h.working.Lock()
+	h.closed = true
+	h.working.Unlock()
+
+	for _, p := range h.peerList {
+		p.flush()
+		p.pulse()
+	}
+	for len(h.sending) > 0 {
+		h.endTransfer(h.sending[0])
+	}
+	return h.closeDisk()
+}
+
+func (h *Host) tick() {
+	if h.closed {
+		return
+	}
+	h.now++
+	h.m.After(tick, h.tick)
+
+	h.syncer.watch()
+	h.watchWorkers()
+	h.saveLargest()
+	h.armWatermark()
+	h.watchSpeed()
+	for _, g := range h.sorted {
+		g.tendRepair()
+		g.tendKept()
+	}
+	h.retireSegments()
+	if h.now%second == 0 {
+		h.probeDisk()
+		h.saveStale()
+		for _, g := range h.sorted {
+			g.meetPeers()
+		}
+	}
+	h.tendPeers()
+
+	awake := h.awake
+	h.awake = nil
+	for _, g := range awake {
+		g.awake = false
+		if g.tend() {
+			g.wake()
+		}
+	}
+}
+
+func (h *Host) add(g *Group) {
+	h.groups[g.id] = g
+	i, _ := slices.BinarySearchFunc(h.sorted, g.id, func(g *Group, id GroupID) int { return cmp.Compare(g.id, id) })
+	h.sorted = slices.Insert(slices.Clone(h.sorted), i, g)
+}
+
+func (h *Host) remove(g *Group) {
+	delete(h.groups, g.id)
+	h.sorted = slices.DeleteFunc(slices.Clone(h.sorted), func(other *Group) bool { return other == g })
+}
+
+// offLoop runs work off the loop and then done on it. Once the host is closed, neither starts.
+func (h *Host) offLoop(work func() error, done func(error)) {
+	var err error
+	h.m.Go(h.whileOpen(func() { err = work() }), func() {
+		if !h.closed {
+			done(err)
+		}
+	})
+}
+
+// whileOpen wraps work for a worker, so that it does not start after Close, and Close waits for it.
+func (h *Host) whileOpen(work func()) func() {
+	return func() {
+		h.working.RLock()
+		defer h.working.RUnlock()
+		if !h.closed {
+			work()
+		}
+	}
+}
+
+func (h *Host) unlessClosed(receive func(machine.Sender, []byte)) func(machine.Sender, []byte) {
+	return func(from machine.Sender, body []byte) {
+		if !h.closed && from.Name != h.name {
+			receive(from, body)
+		}
+	}
+}
+
+// must ends the process after a failed write: what the disk holds is no longer known.
+func (h *Host) must(err error, doing string) {
+	if err != nil {
+		h.m.Fail(explain(fmt.Errorf("%s: %w", doing, err), h.config.Dir))
+	}
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// Once a group has forgotten entries, a disk from before may come back with them: a rival history,
+// under terms and indexes that have been used again. Raft cannot tell the two apart, but we can,
+// because the group went on with a Restart that the rival lacks. So a copy's lineage is the marks of
+// its Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
+// costs a snapshot and loses nothing: all that it had acknowledged came before that Restart.
+//
+// Only a Lossy Restart leaves a mark. After any other there can be no rival, so a voter that missed it keeps its replica.
+//
+// No mark is ever dropped. A voter that had been away for longer than the lineage reached would look like a rival of
+// those that continue its own history, and they might be the ones to give way. A mark costs four bytes for each power loss.
+
+// restartMark is a Restart in the log.
+type restartMark struct {
+	index uint64
+	mark  uint32
+}
+
+func (r *Restart) mark() uint32 { return uint32(r.Nonce) }
+
+func extendLineage(lineage []uint32, r *Restart) []uint32 {
+	if !r.Lossy {
+		return lineage
+	}
+	return append(slices.Clip(lineage), r.mark())
+}
+
+// lineage returns the marks that the copy knows to be committed, and those after them in its log.
+func (g *Group) lineage() (committed, pending []uint32) {
+	committed = slices.Clip(g.applied.Lineage)
+	for _, r := range g.log.restarts {
+		if r.index <= g.log.head.Commit {
+			committed = append(committed, r.mark)
+		} else {
+			pending = append(pending, r.mark)
+		}
+	}
+	return committed, pending
+}
+
+// lostAllButLineage reports whether damage has left the replica no entry and no state, but only its log's head. It then reports no
+// lineage. Otherwise replicas that lack its last Restart would be erased for a history that nobody can send them, and none could ever lead.
+func (g *Group) lostAllButLineage() bool {
+	d, damaged := errors.AsType[*engine.Damage](g.held)
+	return g.log.last().index == 0 && damaged && d.Lasting()
+}
+
+// newestMark returns the last mark in the log, whether or not it is committed.
+func (g *Group) newestMark() uint32 {
+	if n := len(g.log.restarts); n > 0 {
+		return g.log.restarts[n-1].mark
+	}
+	return lastMark(g.applied.Lineage)
+}
+
+func lastMark(lineage []uint32) uint32 {
+	if len(lineage) == 0 {
+		return 0
+	}
+	return lineage[len(lineage)-1]
+}
+
+func holdsMark(r *replicapb.Report, mark uint32) bool {
+	return mark == 0 || slices.Contains(r.Lineage, mark) || slices.Contains(r.PendingLineage, mark)
+}
+
+func (g *Group) holdsMark(mark uint32) bool {
+	committed, pending := g.lineage()
+	return mark == 0 || slices.Contains(committed, mark) || slices.Contains(pending, mark)
+}
+
+// mainLine returns the copy whose lineage takes in most of the others'. One that has been running
+// counts for more than any number of disks that have just turned up.
+func mainLine(copies []*replicapb.Report) (main *replicapb.Report) {
+	most := 0
+	for _, candidate := range copies {
+		support := 0
+		for _, r := range copies {
+			switch mark := lastMark(r.Lineage); {
+			case mark != 0 && !slices.Contains(candidate.Lineage, mark):
+			case r.Suspect:
+				support++
+			default:
+				support += len(copies)
+			}
+		}
+		if support > most || support == most && lastMark(candidate.Lineage) > lastMark(main.Lineage) {
+			main, most = candidate, support
+		}
+	}
+	return main
+}
+
+// mayBeRival reports whether a node may have a history that lacks this replica's last Restart, and that Raft would prefer.
+// Such a node must not lead, however high its term. It can still follow: its answers raise the group's term past its
+// own, and the next leader's first entry then makes it the worse log.
+//
+// Raising the term beforehand (unheardTerms) is not enough, since the rival's may have been raised too, and more often.
+func (g *Group) mayBeRival(node string) bool {
+	r := g.answer(node)
+	if r == nil {
+		return slices.Contains(g.unheard, node)
+	}
+	if !g.log.last().before(lastOf(r)) {
+		return false
+	}
+	committed, _ := g.lineage()
+	return !holdsMark(r, lastMark(committed))
+}
+
+// outvoted reports whether most voters have reached a term without this replica's last Restart. A rival's word that it
+// leads does not show that, since it may only have been paused.
+func (g *Group) outvoted(term uint64) bool {
+	voters, against := g.roster().GetVoters(), 0
+	for _, node := range voters {
+		if r := g.answer(node); r != nil && r.Term >= term && !holdsMark(r, lastMark(g.applied.Lineage)) {
+			against++
+		}
+	}
+	return 2*against > len(voters)
+}
+
+// contradictsCommitted reports whether an append would replace an entry that this copy holds as
+// committed. No leader of its own lineage sends one.
+func (g *Group) contradictsCommitted(m *raftpb.Message) bool {
+	differs := func(index, term uint64) bool {
+		held, err := g.log.Term(index)
+		if err != nil { // Terms only rise along a log, so an entry that is trimmed had none above the base's.
+			return index < g.log.head.BaseIndex && term > g.log.head.BaseTerm
+		}
+		return index <= g.log.head.Commit && held != term
+	}
+	return m.GetTerm() >= g.term() && (differs(m.GetIndex(), m.GetLogTerm()) ||
+		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) }))
+}

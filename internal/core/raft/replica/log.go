@@ -1,0 +1,270 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// position names an entry.
+type position struct{ term, index uint64 }
+
+// before is Raft's order of logs, by their last entries.
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+// raftLog is one copy's log. What is written to it can be read at once, and is durable after the
+// host's next sync.
+type raftLog struct {
+	id    GroupID
+	store *logStore
+	head  *replicapb.Head
+
+	slots    []slot              // one for each entry after the base
+	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
+	rosters  []*replicapb.Roster // in entries that are not applied
+	restarts []restartMark       // likewise
+	voids    []void              // likewise
+	// state has the roster, the lineage and the summary that were last saved. See saveHeadWith.
+	state *replicapb.Applied
+	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See scraps.go.
+	scraps []scrap
+	// fragments lie beyond a gap. See gap.go.
+	fragments []*fragment
+	// unreadable is the last entry that Raft has failed to read. A follower that needs it is sent a snapshot.
+	unreadable uint64
+}
+
+type slot struct {
+	term uint64
+	at   location
+}
+
+func newRaftLog(id GroupID, store *logStore) *raftLog {
+	return &raftLog{id: id, store: store, head: &replicapb.Head{}}
+}
+
+func (l *raftLog) last() position {
+	if len(l.slots) == 0 {
+		return position{l.head.BaseTerm, l.head.BaseIndex}
+	}
+	return position{l.slots[len(l.slots)-1].term, l.head.BaseIndex + uint64(len(l.slots))}
+}
+
+func (l *raftLog) slot(index uint64) slot { return l.slots[index-l.head.BaseIndex-1] }
+
+func (l *raftLog) holds(p position) bool {
+	term, err := l.Term(p.index)
+	return err == nil && term == p.term
+}
+
+// append writes entries, in place of any that it holds from their first index on.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	l.cut(entries[0].GetIndex())
+	for _, e := range entries {
+		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e, l.last().term)})
+	}
+	l.remember(entries)
+}
+
+func (l *raftLog) remember(entries []*raftpb.Entry) {
+	l.recent = append(l.recent, entries...)
+	for _, e := range entries {
+		if r := rosterIn(e); r != nil {
+			l.rosters = append(l.rosters, r)
+		} else if r := restartIn(e); r != nil && r.Lossy {
+			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
+		} else if v := voidIn(e); v != nil {
+			l.voids = append(l.voids, *v)
+		}
+	}
+}
+
+// cut forgets the entries from index on.
+func (l *raftLog) cut(index uint64) {
+	if index > l.last().index {
+		return
+	}
+	keep := index - l.head.BaseIndex - 1
+	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
+	l.slots = l.slots[:keep]
+	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index >= index })
+	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
+}
+
+// release notes what is applied, and lets go of the memory of the entries up to unneeded that can be read back.
+func (l *raftLog) release(applied, unneeded uint64) {
+	for i := l.firstRecent(); i <= unneeded && l.store.readable(l.slot(i).at); i++ {
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
+	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
+	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index <= applied })
+}
+
+// backlogOver reports whether the committed entries after applied hold more than so many bytes.
+func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
+	for i, first := applied+1, l.firstRecent(); i <= min(l.head.Commit, l.last().index) && bytes >= 0; i++ {
+		bytes -= len(l.recent[i-first].GetData())
+	}
+	return bytes < 0
+}
+
+func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }
+
+// restartAt drops every entry, and has the log go on after base.
+func (l *raftLog) restartAt(base *replicapb.Applied) {
+	l.giveUp(l.fragments...)
+	l.store.writeMark(recordClear, l.id)
+	l.rebase(base)
+}
+
+// giveUp drops some of the log's fragments. If the group does not have their writes, they go to its ledger (rescue.go).
+func (l *raftLog) giveUp(fragments ...*fragment) {
+	for _, f := range fragments {
+		l.adoptTerm(f.last().term) // so that no entry which takes the place of one of them has its term
+	}
+	l.keep(givenUp, fragments...)
+	l.fragments = slices.DeleteFunc(slices.Clone(l.fragments), func(f *fragment) bool { return slices.Contains(fragments, f) })
+	l.keepFragments()
+}
+
+// rebase is restartAt for a log whose fragments may yet carry it on. The entries that are dropped may have been all
+// that the log had of the roster and the lineage, so those are saved in the same record as the new base.
+func (l *raftLog) rebase(base *replicapb.Applied) {
+	l.cut(l.head.BaseIndex + 1)
+	l.unreadable = 0
+	l.head.BaseIndex, l.head.BaseTerm, l.head.Commit = base.Index, base.Term, base.Index
+	l.saveHeadWith(base)
+}
+
+// alignWith makes a log that was just opened fit the state. Either may be ahead: checkpoints come
+// in their own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
+func (l *raftLog) alignWith(applied *replicapb.Applied) {
+	at := position{applied.Term, applied.Index}
+	l.adoptTerm(max(at.term, l.last().term))
+	switch {
+	case l.holds(at):
+	case l.hasGap() && at.index > l.head.BaseIndex:
+		l.skipGapTo(applied)
+	case at.index < l.head.BaseIndex: // the store is too old for the log
+		l.keep(givenUp, &fragment{slots: l.slots})
+		l.restartAt(applied)
+	default:
+		l.keep(replaced, &fragment{slots: l.slots})
+		l.restartAt(applied)
+	}
+	l.head.Commit = max(l.head.Commit, at.index)
+	l.join()
+	l.head.Commit = min(max(l.head.Commit, foundingIndex), l.last().index)
+}
+
+// skipGapTo has the log go on from a checkpoint that lies beyond a gap. The checkpoint may be damaged too, and the entries
+// that it replaces may be the only other copy. So the log keeps those that are known to lead up to it, which a follower
+// can then be sent, and the search of the logs (rebuild.go) takes in the rest.
+func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
+	base, kept := position{checkpoint.Term, checkpoint.Index}, []slot(nil)
+	for base.index > l.head.BaseIndex+1 {
+		i := slices.IndexFunc(l.fragments, func(f *fragment) bool {
+			// One that has been read has been waiting, and its segments may be gone.
+			return f.entries == nil && f.termAt(base.index) == base.term && f.termFollowedBy(base.index) != 0
+		})
+		if i < 0 {
+			break
+		}
+		f := l.fragments[i]
+		kept = append(kept, f.slots[base.index-f.first])
+		base = position{f.termFollowedBy(base.index), base.index - 1}
+	}
+	slices.Reverse(kept)
+	l.keep(replaced, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
+	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Roster: checkpoint.Roster, Lineage: checkpoint.Lineage})
+	l.slots = kept
+}
+
+// adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it
+// gives no vote in it.
+func (l *raftLog) adoptTerm(term uint64) {
+	if term > l.head.Term || term == l.head.Term && l.head.Vote == raft.None {
+		l.head.Term, l.head.Vote = term, nobody
+	}
+}
+
+func (l *raftLog) saveHead() { l.store.writeHead(l) }
+
+// saveHeadWith also saves which members and which history the log belongs to. That is in the store, but a replica
+// that could not read it there would be taken for a stranger, and its log erased. Few heads have it,
+// so it is written twice, a sector apart.
+func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
+	summary := applied.Summary
+	if len(summary) == 0 { // The keys cannot be read or are abandoned, and are still there.
+		summary = l.state.GetSummary()
+	}
+	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage, Summary: summary}
+	l.head.State = l.state
+	l.saveHead()
+	l.store.writePadding()
+	l.saveHead()
+	l.head.State = nil
+}
+
+// erase removes the log from the disk. If the head is kept, no crash can lose it before its successor's is written.
+func (l *raftLog) erase(keepHead bool) {
+	l.head.CaughtUp = false
+	l.restartAt(&replicapb.Applied{})
+	if !keepHead {
+		l.store.writeMark(recordErase, l.id)
+		delete(l.store.kept, l.id)
+	}
+}
+
+// Entries implements raft.Storage, as do the methods below.
+func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.head.BaseIndex {
+		return nil, raft.ErrCompacted
+	}
+	firstRecent := l.firstRecent()
+	var entries []*raftpb.Entry
+	for i, size := lo, uint64(0); i < hi; i++ {
+		size += uint64(l.slot(i).at.size)
+		if size > maxSize && i > lo {
+			break
+		}
+		if i >= firstRecent {
+			entries = append(entries, l.recent[i-firstRecent])
+			continue
+		}
+		e := l.store.readEntry(l.slot(i).at)
+		if e == nil {
+			l.unreadable = max(l.unreadable, i)
+			return nil, raft.ErrCompacted // the one error that Raft survives
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.head.BaseIndex:
+		return 0, raft.ErrCompacted
+	case index == l.head.BaseIndex:
+		return l.head.BaseTerm, nil
+	case index > l.last().index:
+		return 0, raft.ErrUnavailable
+	}
+	return l.slot(index).term, nil
+}
+
+func (l *raftLog) FirstIndex() (uint64, error) { return l.head.BaseIndex + 1, nil }
+func (l *raftLog) LastIndex() (uint64, error)  { return l.last().index, nil }
+
+// Snapshot never has one: snapshots are streamed beside Raft, not through it.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// If every replica has lost some page of its index, none can send a snapshot, though each page may be sound on two of them.
+// Replicas that have applied the same entries hold the same state. So a replica mends itself from checkpoints at the same index:
+// it copies its own until that cannot be read, then another's until that cannot, and so on. The result is whole and exact,
+// and so needs no leader and no agreement. It takes the place of the replica's keys, and the others get it as a snapshot.
+//
+// Checkpoints at different indexes are never mixed, since nothing says whether a page changed between them. The replica that is
+// behind first applies its log up to the other's index, and makes a checkpoint there. If one of those entries needs its own lost
+// page, it is held again and has lost nothing. If no two replicas can meet at an index, reassemble.go is what is left.
+
+const (
+	// mergeAfter leaves time for a sound replica to offer a snapshot.
+	mergeAfter         = 2 * second
+	rememberedAttempts = 16
+)
+
+// merge is a replica's copy in the making.
+type merge struct {
+	group   *Group
+	applied *replicapb.Applied
+	builder *segments.Builder
+	// donors have a checkpoint at that index. The first is the one that is being read.
+	donors []string
+	// last is the last key that was copied, and failed counts the donors that could read nothing after it.
+	last   []byte
+	failed int
+	// switched says that the last key came from another donor.
+	switched bool
+	done     bool
+}
+
+// sameState reports whether two replicas have applied the same entries of the same history, and skipped the same proposals.
+func sameState(a, b *replicapb.Applied) bool {
+	return b != nil && a.Index == b.Index && a.Term == b.Term && a.Marker == nil && b.Marker == nil &&
+		slices.Equal(a.Lineage, b.Lineage) && slices.Equal(a.Heeded, b.Heeded) && bytes.Equal(a.Summary, b.Summary)
+}
+
+// mergeOrAdvance reports whether a merge, or the way to another replica's checkpoint, is under way.
+func (round *repairRound) mergeOrAdvance() bool {
+	g, r, own := round.group, &round.group.repair, round.saved
+	if g.merging() {
+		return true
+	}
+	if !r.indexDamaged || g.stateless || own == nil || own.Marker != nil || g.reassembly != nil || g.boundByPromise() ||
+		g.troubledSince == 0 || g.host.now-g.troubledSince < mergeAfter {
+		return false
+	}
+	var level []string
+	var ahead []uint64
+	for _, node := range g.fellows() {
+		switch reply := round.replies[node]; {
+		case reply.GetSaved() == nil || reply.Abandoned:
+		case sameState(own, reply.Saved):
+			level = append(level, node)
+		case reply.Saved.Index > g.sealed.applied.Index && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) && (reply.Held || g.held != nil):
+			ahead = append(ahead, reply.Saved.Index) // Two that both serve would only chase each other.
+		}
+	}
+	switch {
+	case len(level) > 0 && r.mayTry(g.host.now, fmt.Sprint("merge ", own.Index, level)):
+		g.mergeWith(level, own)
+	case len(ahead) > 0 && r.mayTry(g.host.now, fmt.Sprint("advance ", slices.Min(ahead))):
+		g.advanceTo(slices.Min(ahead))
+	}
+	return g.merging()
+}
+
+func (g *Group) merging() bool { return g.merge != nil || g.stopAt != 0 }
+
+// mayTry reports whether an attempt has not been made lately, and notes it.
+func (r *repair) mayTry(now ticks, attempt string) bool {
+	if at, tried := r.tried[attempt]; tried && now-at < copyAgainAfter {
+		return false
+	}
+	if len(r.tried) >= rememberedAttempts || r.tried == nil {
+		r.tried = map[string]ticks{}
+	}
+	r.tried[attempt] = now
+	return true
+}
+
+// advanceTo applies the log again from the last checkpoint, and stops at an index to make another.
+func (g *Group) advanceTo(index uint64) {
+	g.logger().Info("applying the log up to another replica's checkpoint, to merge the two", "from", g.sealed.applied.Index, "to", index)
+	g.holding = holding{spoiled: true, shown: g.shown, stopAt: index}
+	g.publish()
+	g.rewind()
+}
+
+// checkpointIfAdvanced follows each job, and each rewind, since a checkpoint that was under way may have passed the index.
+func (g *Group) checkpointIfAdvanced() {
+	if index := g.stopAt; index != 0 && g.applied.Index >= index && !g.spoiled {
+		g.seal()
+		g.host.awaitSaved([]*Group{g}, func() {
+			if g.stopAt == index {
+				g.stopAt, g.repair.at = 0, 0
+				g.publish()
+				g.applySoon()
+				g.host.turnSoon()
+			}
+		})
+	}
+}
+
+func (g *Group) mergeWith(others []string, at *replicapb.Applied) {
+	g.logger().Warn("no replica can send a snapshot; merging checkpoints", "with", others, "index", at.Index)
+	m := &merge{group: g, applied: at, builder: g.keys.NewBuilder(), donors: append([]string{g.host.name}, others...)}
+	g.merge = m
+	g.host.offLoop(func() error {
+		m.builder.Set(g.id.appliedKey(), codec.Encode(at))
+		return m.builder.Pause()
+	}, m.next)
+}
+
+// next goes on once the last piece has been written.
+func (m *merge) next(err error) {
+	g, h := m.group, m.group.host
+	switch {
+	case err != nil || !m.stillWanted():
+		m.abort(err)
+	case m.done:
+		g.whenIdle(m.install)
+	default:
+		request := &replicapb.PieceRequest{Start: g.id.Prefix(), End: g.id.prefixEnd()}
+		if m.last != nil {
+			request.Start = after(m.last)
+		}
+		g.askForPiece(m.donors[0], request, func(reply *replicapb.RepairReply) {
+			h.offLoop(func() error { return m.take(reply) }, m.next)
+		})
+	}
+}
+
+// stillWanted reports whether the checkpoint that is being copied is still the replica's own, which its log follows.
+func (m *merge) stillWanted() bool {
+	g := m.group
+	return !g.erasing && !g.installing && !g.stateless && g.repair.indexDamaged && !g.boundByPromise() &&
+		g.saved == m.applied.Index && g.log.holds(position{m.applied.Term, m.applied.Index})
+}
+
+var errLostEverywhere = errors.New("some keys cannot be read in any checkpoint at that index")
+
+// take copies a piece, and turns to the next donor if that ends at damage. It blocks.
+//
+// A donor always takes over right after the last key that was copied. So each key is either copied, or is known not to exist.
+func (m *merge) take(reply *replicapb.RepairReply) error {
+	g, piece := m.group, reply.GetPiece()
+	if piece == nil || !sameState(m.applied, reply.Saved) {
+		return errDonorChanged
+	}
+	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
+		key, value := d.bytes(), d.bytes()
+		if splice := g.host.config.Splice; m.switched && splice != nil && g.id != DirectoryGroup {
+			value = splice(g.id, m.last, key, value)
+		}
+		m.builder.Set(key, value)
+		m.last, m.failed, m.switched = key, 0, false
+	}
+	switch {
+	case len(piece.HoleStart) > 0:
+		if m.failed++; m.failed == len(m.donors) {
+			return errLostEverywhere
+		}
+		m.donors, m.switched = append(m.donors[1:], m.donors[0]), true
+	case len(piece.Next) == 0:
+		m.done = true
+		m.builder.Set(g.id.spareAppliedKey(), codec.Encode(m.applied))
+		return m.builder.Finish()
+	}
+	return m.builder.Pause()
+}
+
+func (m *merge) install() {
+	g := m.group
+	if !m.stillWanted() {
+		m.abort(nil)
+		return
+	}
+	g.logger().Info("the merged checkpoint is whole", "index", m.applied.Index)
+	g.shown = max(g.shown, g.applied.Index)
+	g.replaceKeys(m.builder, m.applied)
+}
+
+func (m *merge) abort(cause error) {
+	g := m.group
+	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
+	g.merge = nil
+	for attempt := range g.repair.tried {
+		g.repair.tried[attempt] = g.host.now // A copy may take longer than the pause, and no reassembly begins during one.
+	}
+	g.host.discard(m.builder)
+}

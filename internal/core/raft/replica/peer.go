@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	pulseEvery = 3 // ticks
+	// wantedFor is how long pulses go on after the last sign that either side has a use for them.
+	wantedFor = 3 * second
+)
+
+// peer is another node with which this one shares a group.
+type peer struct {
+	host    *Host
+	name    string
+	id      uint64
+	address machine.Peer
+	life    uint64
+
+	heard      bool // lately
+	hearsUs    bool
+	stalled    bool
+	turnaround time.Duration
+	handicaps  map[GroupID]*replicapb.Handicap
+	standings  standings
+	changedAt  ticks // when it last came up or went down
+
+	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
+	unansweredSince ticks
+	clogged         bool
+
+	wantedUntil ticks
+	askedUntil  ticks
+
+	link
+	punctuality
+}
+
+// Up reports whether this node and another, with which it shares a group, hear each other.
+func (h *Host) Up(node string) bool {
+	p := h.peers[raftID(node)]
+	return node == h.name || p != nil && p.up()
+}
+
+func (p *peer) up() bool { return p.heard && p.hearsUs && !p.clogged }
+
+func (h *Host) peer(name string) *peer {
+	id := raftID(name)
+	p := h.peers[id]
+	if p == nil {
+		p = &peer{host: h, name: name, id: id, askedUntil: h.now + wantedFor, handicaps: map[GroupID]*replicapb.Handicap{}}
+		h.peers[id] = p
+		h.peerList = append(h.peerList, p)
+	}
+	return p
+}
+
+// want keeps pulses going with a node.
+func (h *Host) want(name string) *peer {
+	p := h.peer(name)
+	p.wantedUntil = h.now + wantedFor
+	return p
+}
+
+func (g *Group) meetPeers() {
+	for _, names := range [][]string{g.placement, g.roster().GetVoters(), g.roster().GetLearners(), {g.status.Leader}} {
+		for _, name := range names {
+			if name != g.host.name && name != "" {
+				g.host.want(name)
+			}
+		}
+	}
+}
+
+func (h *Host) tendPeers() {
+	if h.now%pulseEvery == 0 {
+		h.reviewFitness()
+		h.reviewCurrency()
+	}
+	for _, p := range h.peerList {
+		if p.heard && (p.overdue(h.now) || p.unused()) {
+			p.update(false, false)
+		}
+		if h.now%pulseEvery == 0 || p.life == 0 {
+			p.pulse()
+		}
+	}
+	h.peerList = slices.DeleteFunc(h.peerList, func(p *peer) bool {
+		if p.unused() {
+			delete(h.peers, p.id)
+		}
+		return p.unused()
+	})
+}
+
+func (p *peer) unused() bool { return p.host.now > max(p.wantedUntil, p.askedUntil) }
+
+func (p *peer) pulse() {
+	h := p.host
+	if !p.heard {
+		if address, ok := h.config.Resolve(p.name); ok {
+			p.address = address
+		}
+	}
+	if p.address == (machine.Peer{}) {
+		return
+	}
+	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
+	pulse.Clock = int64(h.m.Now())
+	if p.heard && !p.clogged {
+		pulse.Hears, pulse.Echo, pulse.Standings = p.life, int64(p.standings.clock), h.standingsFor(p)
+	}
+	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
+}
+
+func (h *Host) receivePulse(from machine.Sender, body []byte) {
+	var pulse replicapb.Pulse
+	if pulse.UnmarshalVT(body) != nil || !pulse.Wanted && h.peers[raftID(from.Name)] == nil {
+		return
+	}
+	p := h.peer(from.Name)
+	if pulse.Farewell {
+		if from.Life == p.life {
+			p.update(false, false)
+		}
+		return
+	}
+	if from.Life != p.life {
+		p.reborn(from.Life)
+	}
+	if pulse.Wanted {
+		p.askedUntil = h.now + wantedFor
+	}
+	p.turnaround = time.Duration(pulse.TurnaroundUs) * time.Microsecond
+	p.hearHandicaps(pulse.Handicaps)
+	p.hearStandings(&pulse)
+	p.address, p.stalled = from.Peer, pulse.Stalled
+
+	wasSilent := !p.heard
+	p.noteMessage(h.now)
+	p.lastPulse = h.now
+	p.update(true, pulse.Hears == h.m.Self().Life)
+	if wasSilent {
+		p.pulse()
+	}
+}
+
+// reborn notes that the peer is a new process, whose disk may hold less than the last one's did.
+func (p *peer) reborn(life uint64) {
+	h := p.host
+	// Answers to the old life must be out of Raft, and marked as its, before the new one is known.
+	h.turn()
+	p.update(false, false)
+	p.life, p.link, p.punctuality = life, link{}, punctuality{}
+	for _, g := range h.sorted {
+		delete(g.reports, p.name)
+		if g.lead != nil {
+			g.resetFollower(p.name)
+		}
+	}
+}
+
+// update notes the peer's latest pulse, or that it has fallen silent.
+func (p *peer) update(heard, hearsUs bool) {
+	p.change(func() {
+		p.heard, p.hearsUs = heard, hearsUs
+		if !hearsUs {
+			p.unansweredSince, p.clogged = 0, false
+		}
+	})
+}
+
+// change alters what is known of the peer, and tells the groups if it has come up or gone down.
+func (p *peer) change(alter func()) {
+	was := p.up()
+	alter()
+	if p.up() == was {
+		return
+	}
+	h := p.host
+	p.changedAt = h.now
+	h.m.Log().Debug("a peer changed", "peer", p.name, "up", p.up())
+	for _, g := range h.sorted {
+		switch {
+		case g.erasing:
+		case g.leader == p:
+			g.forgetLeader()
+			g.maybeCampaign()
+		case g.lead != nil:
+			g.followerChanged(p)
+		case g.leader == nil && p.up() && slices.Contains(g.consulted(), p.name):
+			g.ask(p)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// Pressure is how the node's disk is coping.
+type Pressure struct {
+	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients' other writes.
+	DiskFull bool
+	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
+	OnReserve bool
+	// Stalled says that syncs hang or are very slow. The node is handing over what it leads.
+	Stalled bool
+	// Strained says that compaction is behind, and background work should yield.
+	Strained bool
+	// Debt is how far checkpoints and compactions are behind. It is zero while they keep up.
+	Debt int
+	// DiskFree and DiskTotal are in bytes, and zero if the file system does not say. The reserve counts as free.
+	DiskFree, DiskTotal uint64
+	// ReserveBytes is the part of DiskFree that only a restart can use.
+	ReserveBytes uint64
+}
+
+// greatestDebt is what checkpoints add to the debt when they are as far behind as can be.
+const greatestDebt = 16
+
+// Pressure is at most about a second old. Safe from any goroutine.
+func (h *Host) Pressure() Pressure {
+	p := *h.pressure.Load()
+	// Memory fills too fast to be looked at once a second. At twice its share, checkpoints are as far behind as can be.
+	share := unsavedShare(h.config.MemoryBytes)
+	p.Debt += max(0, h.store.Unsaved()-share) * greatestDebt / share
+	return p
+}
+
+// StoredBytes returns what this node's replica of a group took on the disk about a second ago.
+func (h *Host) StoredBytes(id GroupID) uint64 { return h.liveBytes[id.space()] }
+
+func (h *Host) probeDisk() {
+	p := *h.pressure.Load()
+	p.Stalled = h.syncer.stalled()
+	h.pressure.Store(new(p))
+	if h.probing {
+		return
+	}
+	h.probing = true
+	was, stats := p, engine.Stats{}
+	var exhausted error
+	h.offLoop(func() error {
+		stats = h.store.Engine().Stats()
+		p.Debt, p.Strained = stats.Debt, stats.Debt >= engine.StrainedDebt
+		err := h.tendRoom(&p)
+		if p.OnReserve && !was.OnReserve {
+			exhausted = h.reserve.demandRoom()
+		}
+		return err
+	}, func(err error) {
+		h.must(exhausted, "starting on the reserve")
+		if err != nil {
+			h.m.Log().Warn("could not look after the room on the disk", "error", err)
+		}
+		if p.DiskFull != was.DiskFull || p.OnReserve != was.OnReserve {
+			h.m.Log().Warn("room on the disk changed", "full", p.DiskFull, "on_reserve", p.OnReserve, "free_bytes", p.DiskFree)
+		}
+		h.probing, p.Stalled = false, h.syncer.stalled()
+		h.pressure.Store(&p)
+		h.liveBytes = stats.LiveBytes
+		if stats.CompactionDue && !h.compacting {
+			h.compact()
+		}
+	})
+}
+
+// compact has the store reclaim room, a step at a time, until it has no more to do.
+func (h *Host) compact() {
+	h.compacting = true
+	var more bool
+	h.offLoop(func() (err error) {
+		more, err = h.store.Engine().Compact()
+		return err
+	}, func(err error) {
+		h.compacting = false
+		switch {
+		case noRoom(err):
+			h.m.Log().Warn("a compaction failed, and will be tried again", "error", err)
+		case err != nil:
+			h.must(err, "compacting the store")
+		case more:
+			h.compact()
+		}
+	})
+}
+
+// tendRoom measures the disk, and takes or gives up what the node can do without. It runs off the loop.
+func (h *Host) tendRoom(p *Pressure) (err error) {
+	f := h.folder
+	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
+		p.DiskFree, p.DiskTotal, p.ReserveBytes = disk.AvailBytes+h.reserve.held, disk.TotalBytes, h.reserve.held
+		p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, p.DiskFull)
+		p.OnReserve, err = h.reserve.renew(disk)
+	}
+	return err
+}
+
+// leastFreeBytes is the room that clients' writes must leave: a sixteenth of the disk, up to 1 GiB.
+func leastFreeBytes(total uint64) uint64 { return min(total/16, 1<<30) }
+
+// diskFull asks for a little more than the least before it lets writes in again.
+func diskFull(free, total uint64, wasFull bool) bool {
+	least := leastFreeBytes(total)
+	if wasFull {
+		least += least / 4
+	}
+	return free < least
+}

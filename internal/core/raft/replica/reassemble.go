@@ -1,0 +1,460 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// Repair needs a sound copy of a value, or a replica that can send a snapshot. A group may have neither: the value is lost
+// on all three and was needed by an acknowledged write, or the indexes are damaged and cannot be merged (merge.go), or the sound replicas were erased.
+// Whatever the cause, every member is then stuck, and the other region is the only place that has a whole state.
+//
+// That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
+//
+//  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next replica has there.
+//  2. It appends a marker to the log, and replaces its own keys with the copy. The others get that as a snapshot.
+//  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
+//  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the other
+//     region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
+//
+// A reassembled state is not the group's until the marker is committed, and answers nobody before that. If a disk recovers
+// and another leader overwrites the marker, the reassembled replica waits for a snapshot. If the marker is committed, it
+// is any other replica that must.
+//
+// This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it unless the
+// other region is known to have every entry that any replica has trimmed, and the copy has all the later ones that it lacks.
+
+const (
+	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
+	stuckAfter = 20 * second
+	// copyAgainAfter follows a copy of all the keys that was in vain.
+	copyAgainAfter = 60 * second
+	pieceBytes     = 512 << 10
+	// unindexedFolder gets the leader's segments if it has lost both manifests. No node can read them, but they may have documents that are nowhere else.
+	unindexedFolder = "copies/unindexed"
+)
+
+// holesKey sorts after all the keys of the state machine, and travels with them in a snapshot.
+func (id GroupID) holesKey() []byte { return append(id.Prefix(), 0xff) }
+
+// Holes says where a reassembled state may be wrong: keys there may be missing, or be of another age than the rest.
+type Holes struct {
+	Ranges []engine.Range
+	// Everywhere says that the log may not be the one that follows this state.
+	Everywhere bool
+	// Skipping is for Load or Apply to set, once the state machine skips all further proposals. They then go to its ledger (rescue.go).
+	Skipping bool
+}
+
+// Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
+func (g *Group) Holes() (*Holes, error) {
+	value, err := g.keys.Get(g.id.holesKey())
+	if g.holes = nil; value == nil || err != nil {
+		return nil, err
+	}
+	d := decoder{rest: value[1:]}
+	holes := &Holes{Everywhere: value[0] != 0}
+	for len(d.rest) > 0 {
+		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
+	}
+	g.holes = holes
+	return holes, nil
+}
+
+// keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine skips some.
+func (g *Group) keepSkipped() {
+	l, marker := g.log, g.applied.Marker
+	if marker == nil || g.holes == nil || !g.holes.Skipping || !l.holds(position{g.applied.Term, g.applied.Index}) {
+		return
+	}
+	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[g.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
+	for _, k := range skipped {
+		k.Lineage = []uint32{2} // No Restart has an even mark, so the entries count as being from before a loss.
+	}
+	l.setKept(slices.Concat(l.head.Kept, skipped))
+}
+
+func (h *Holes) encode() []byte {
+	b := []byte{byte(flagIf(h.Everywhere, 1))}
+	for _, r := range h.Ranges {
+		b = appendBytesField(appendBytesField(b, r.Start), r.End)
+	}
+	return b
+}
+
+// Summarizer is a state machine that can say in a few bytes what its keys hold. Config.CanReseed and Config.Unsent judge by
+// those. Each checkpoint puts them in the log too, since they are needed just when the keys cannot be read.
+type Summarizer interface {
+	// Summary runs on the loop, after Settle. If it returns nil, the last one stands.
+	Summary() []byte
+}
+
+// Checklist is shown the keys of a reassembled copy, and says whether they include all that must be handed over.
+type Checklist interface {
+	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
+	See(key, value []byte)
+	Complete() bool
+}
+
+func (g *Group) summarize() {
+	if s, can := g.state.(Summarizer); can {
+		if summary := s.Summary(); summary != nil {
+			g.applied.Summary = summary
+		}
+	}
+}
+
+func (g *Group) logSummary() {
+	if !bytes.Equal(g.applied.Summary, g.log.state.GetSummary()) {
+		g.log.saveHeadWith(g.applied)
+		g.host.syncer.request()
+		g.host.turnSoon()
+	}
+}
+
+// noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
+func (g *Group) noteTrouble() {
+	if g.status.Ready && !g.repair.indexDamaged || g.applied.Marker != nil && g.held == nil {
+		g.troubledSince = 0
+	} else if g.troubledSince == 0 {
+		g.troubledSince = g.host.now
+	} else if g.stuck() {
+		g.checkLeader() // which may have been erased, and then knows nobody to tell
+	}
+}
+
+// stuck reports whether the replica has long been in trouble, and has no damage that may pass.
+func (g *Group) stuck() bool {
+	mayPass := func(d *engine.Damage) bool { return !d.Lasting() }
+	return g.troubledSince != 0 && g.host.now-g.troubledSince > stuckAfter && g.compared && !g.spoiled && !g.installing && !g.merging() &&
+		!slices.ContainsFunc(g.keys.Damage(), mayPass)
+}
+
+// reassembly is a leader's copy in the making.
+type reassembly struct {
+	group *Group
+	// donors are in order of preference. The first gives the checkpoint.
+	donors  []donor
+	applied *replicapb.Applied
+	builder *segments.Builder
+	// todo is a stack, with the lowest keys on top.
+	todo []stretch
+	// overruns are pairs from beyond a stretch, which wait for their place in the order.
+	overruns map[string][]byte
+	holes    Holes
+	unsent   Checklist
+}
+
+// donor is a replica, with its last checkpoint if it can tell which that is.
+type donor struct {
+	node string
+	*replicapb.RepairReply
+}
+
+func (d donor) summary() []byte {
+	if d.Saved != nil {
+		return d.Saved.Summary
+	}
+	return d.Summary
+}
+
+// stretch is a range of keys that is to come from one donor.
+type stretch struct {
+	engine.Range
+	donor int
+	// overrun takes one key more. Replicas may group the same items under different keys, and none must fall between two donors.
+	overrun bool
+}
+
+// allStuck reports whether no member can go on, and the other region can re-seed the group.
+func (round *repairRound) allStuck() bool {
+	g, h := round.group, round.group.host
+	mayGoOn := func(node string) bool {
+		r := round.replies[node]
+		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
+	}
+	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
+	return g.reassembly == nil && h.now >= g.repair.reassembleAt && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
+		!slices.ContainsFunc(g.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
+}
+
+func (round *repairRound) reassemble(left []*engine.Damage) {
+	g := round.group
+	switch {
+	case g.id == DirectoryGroup:
+		// It has no writes to hand over. Once all its replicas are erased it forms afresh, as after a loss of disks.
+		if !g.abandoned() {
+			g.erase("no replica of the directory can be repaired, and the other region has one")
+		}
+	case g.lead == nil:
+	case g.held == nil:
+		g.hold(left[0]) // so that it proposes nothing more
+	default:
+		g.reassembleFrom(round.donors())
+	}
+}
+
+func (round *repairRound) donors() []donor {
+	g := round.group
+	donors := []donor{{g.host.name, &replicapb.RepairReply{
+		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned(),
+	}}}
+	for _, node := range g.fellows() {
+		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
+			donors = append(donors, donor{node, reply})
+		}
+	}
+	return donors
+}
+
+func (g *Group) reassembleFrom(donors []donor) {
+	followed := func(d donor) bool { return d.Saved != nil && g.log.holds(position{d.Saved.Term, d.Saved.Index}) }
+	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what fills
+	// its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own log's base.
+	flaws := func(d donor) uint64 {
+		unread := d.Saved == nil && d.IndexDamaged && !d.Abandoned
+		if !followed(d) {
+			return math.MaxUint64 - max(d.Saved.GetIndex(), flagIf(unread, 1<<60))
+		}
+		return flagIf(d.Abandoned, 1<<61) | flagIf(d.IndexDamaged, 1<<60) | d.Saved.Index
+	}
+	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(flaws(a), flaws(b)) })
+	base := donors[0]
+	r := &reassembly{group: g, donors: donors, applied: g.applied.CloneVT(), builder: g.keys.NewBuilder(), overruns: map[string][]byte{}}
+	if followed(base) {
+		r.applied = base.Saved.CloneVT()
+	}
+	r.applied.Summary = base.summary()
+	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
+	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last entries.
+	summaries := [][]byte{base.summary()}
+	for _, d := range donors[1:] {
+		if !followed(base) && !d.Abandoned {
+			summaries = append(summaries, d.summary())
+		}
+	}
+	r.unsent = g.host.config.Unsent(g.id, summaries)
+	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
+	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
+	g.reassembly = r
+	g.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)
+	g.host.offLoop(func() error {
+		r.builder.Set(g.id.appliedKey(), codec.Encode(r.applied))
+		return r.builder.Pause()
+	}, r.next)
+}
+
+// next goes on once the last piece has been written.
+func (r *reassembly) next(err error) {
+	g, h := r.group, r.group.host
+	if err != nil || !r.stillWanted() || g.log.last().index+1 != r.applied.Marker.Index {
+		r.abort(err)
+		return
+	}
+	if len(r.todo) == 0 {
+		h.offLoop(func() error {
+			if r.catchUp(g.id.holesKey()); !r.unsent.Complete() {
+				return errUnsentOutOfReach
+			}
+			r.builder.Set(g.id.holesKey(), r.holes.encode())
+			r.builder.Set(g.id.spareAppliedKey(), codec.Encode(r.applied))
+			return r.builder.Finish()
+		}, r.mark)
+		return
+	}
+	s := r.todo[len(r.todo)-1]
+	r.todo = r.todo[:len(r.todo)-1]
+	g.askForPiece(r.donors[s.donor].node, &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}, func(reply *replicapb.RepairReply) {
+		h.offLoop(func() error { return r.take(s, reply) }, r.next)
+	})
+}
+
+// askForPiece asks any replica, this one included. The reply is nil if none came.
+func (g *Group) askForPiece(node string, piece *replicapb.PieceRequest, take func(*replicapb.RepairReply)) {
+	h := g.host
+	answered := func(reply *replicapb.RepairReply) {
+		if !h.closed {
+			take(reply)
+		}
+	}
+	if node == h.name {
+		g.answerPiece(piece, answered)
+	} else {
+		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(g.id), Piece: piece}, h.m.Now().Add(repairWait), answered)
+	}
+}
+
+func (r *reassembly) stillWanted() bool {
+	g := r.group
+	return g.lead != nil && g.term() == r.applied.Marker.Term && g.held != nil && !g.spoiled && !g.erasing && !g.installing
+}
+
+var (
+	errDonorChanged     = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
+	errUnsentOutOfReach = errors.New("no index locates some writes that the other region lacks, so the shard keeps all that it has")
+)
+
+// take copies a piece, and notes what is left of its stretch. It blocks.
+func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
+	piece := reply.GetPiece()
+	if piece == nil || reply.Saved.GetIndex() != r.donors[s.donor].Saved.GetIndex() {
+		return errDonorChanged
+	}
+	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
+		if key, value := d.bytes(), d.bytes(); bytes.Compare(key, s.End) < 0 {
+			r.catchUp(key)
+			r.set(key, value)
+		} else {
+			r.overruns[string(key)] = value
+		}
+	}
+	if len(piece.Next) > 0 && bytes.Compare(piece.Next, s.End) < 0 {
+		r.todo = append(r.todo, stretch{engine.Range{Start: piece.Next, End: s.End}, s.donor, s.overrun})
+	}
+	if hole := (engine.Range{Start: piece.HoleStart, End: piece.Next}); len(hole.Start) > 0 {
+		if bytes.Equal(hole.End, after(hole.Start)) {
+			r.unsent.See(hole.Start, nil)
+		}
+		if s.donor == 0 {
+			r.holes.Ranges = append(r.holes.Ranges, hole)
+		}
+		if s.donor+1 < len(r.donors) {
+			r.todo = append(r.todo, stretch{hole, s.donor + 1, !bytes.Equal(hole.End, after(hole.Start))})
+		}
+	}
+	return r.builder.Pause()
+}
+
+func (r *reassembly) set(key, value []byte) {
+	r.builder.Set(key, value)
+	r.unsent.See(key, value)
+}
+
+// catchUp copies the overruns that come before a key. Those are of another checkpoint than their neighbours, so each is a hole.
+func (r *reassembly) catchUp(key []byte) {
+	if len(r.overruns) > 0 {
+		delete(r.overruns, string(key))
+		for _, early := range slices.Sorted(maps.Keys(r.overruns)) {
+			if early < string(key) {
+				r.set([]byte(early), r.overruns[early])
+				r.holes.Ranges = append(r.holes.Ranges, engine.Range{Start: []byte(early), End: after([]byte(early))})
+				delete(r.overruns, early)
+			}
+		}
+	}
+}
+
+func after(key []byte) []byte { return append(slices.Clone(key), 0) }
+
+// mark appends the marker, and installs the copy once Raft has put that in the log.
+func (r *reassembly) mark(err error) {
+	g, h, marker := r.group, r.group.host, position{r.applied.Marker.Term, r.applied.Marker.Index}
+	if err != nil || !r.stillWanted() || g.node.HasReady() || g.log.last().index+1 != marker.index {
+		r.abort(err)
+		return
+	}
+	_ = g.node.Propose(binary.BigEndian.AppendUint64([]byte{kindMarker}, h.m.Random()|1))
+	g.touch()
+	h.m.After(tick, func() {
+		switch {
+		case h.closed:
+		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
+			r.builder.KeepUnindexedIn(h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index)))
+			g.replaceKeys(r.builder, r.applied)
+		default:
+			r.abort(nil)
+		}
+	})
+}
+
+func (r *reassembly) abort(cause error) {
+	g := r.group
+	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
+	if g.reassembly = nil; errors.Is(cause, errUnsentOutOfReach) {
+		g.repair.reassembleAt = g.host.now + copyAgainAfter
+	}
+	g.host.discard(r.builder)
+}
+
+// answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
+func (g *Group) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
+	reply := &replicapb.RepairReply{}
+	g.host.offLoop(func() (err error) {
+		view := g.savedKeys().View()
+		defer view.Close()
+		reply.Saved = savedIn(g.id, view)
+		reply.Piece, err = readPiece(view, request, g.id.holesKey())
+		return err
+	}, func(err error) {
+		if err != nil {
+			reply.Piece = nil
+		}
+		answer(reply)
+	})
+}
+
+func (g *Group) savedKeys() *segments.Space { return g.host.store.Engine().Space(g.id.space()) }
+
+// savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
+func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {
+	applied, _ := readApplied(id, checkpoint)
+	return applied
+}
+
+// readPiece returns pairs up to the first damage, and where that ends. It fails on damage that may pass.
+func readPiece(from segments.Reader, request *replicapb.PieceRequest, last []byte) (*replicapb.Piece, error) {
+	piece, unread, end := &replicapb.Piece{}, request.Start, request.End
+	if request.Overrun {
+		end = last
+	}
+	err := storage.ScanSaved(from, request.Start, end, func(key, value []byte) bool {
+		piece.Pairs, unread = appendBytesField(appendBytesField(piece.Pairs, key), value), after(key)
+		if len(piece.Pairs) >= pieceBytes {
+			piece.Next = unread
+		}
+		return piece.Next == nil && bytes.Compare(key, request.End) < 0
+	})
+	d, damaged := errors.AsType[*engine.Damage](err)
+	switch {
+	case !damaged || !d.Lasting():
+		return piece, err
+	case d.Key != nil:
+		piece.HoleStart, piece.Next = d.Key, after(d.Key)
+	case d.PageEnd != nil && bytes.Compare(d.PageEnd, request.End) < 0:
+		piece.HoleStart, piece.Next = unread, d.PageEnd
+	default:
+		piece.HoleStart, piece.Next = unread, request.End
+	}
+	if bytes.Compare(piece.HoleStart, request.End) >= 0 {
+		piece.HoleStart, piece.Next = nil, nil // only the overrun has met it
+	}
+	return piece, nil
+}
+
+// meetsMarker takes an entry if it is a marker, or if it shows that this replica's own marker has been overwritten.
+func (j *applyJob) meetsMarker(at position, isMarker bool) bool {
+	m := j.applied.Marker
+	switch {
+	case m == nil:
+		j.diverged = isMarker
+	case at == position{m.Term, m.Index} && isMarker:
+		j.applied.Marker, j.applied.TermEnds = nil, nil // the state may lack entries of any earlier term
+		j.batch.Delete(j.group.id.holesKey())
+		return true
+	default:
+		j.diverged = at.term > m.Term || at.index >= m.Index
+	}
+	return j.diverged
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// A value that no store has may still be in a log. Say that two replicas have saved a record and both are damaged in it,
+// while the third has only the entry and cannot apply that. So when asking for a value has failed, the asker sends what is
+// left of it, and every replica searches its log for the rest (Config.Rebuild). That reads the whole log, so it comes last.
+//
+// The search takes in entries that are uncommitted, or that have left the log (kept.go). They need not be of
+// the group's history, since the checksum says whether the result is the value. If those do not have it, the search
+// goes through every byte of the log's files, whether or not the log still knows what lies there (salvage.go).
+
+// rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
+// That function blocks, and may be called once.
+func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
+	rebuild, proposals, files := g.host.config.Rebuild, g.proposals(), g.host.logs.reader()
+	return func(damage []*engine.Damage) [][]byte {
+		if rebuild == nil || g.id == DirectoryGroup || len(damage) == 0 {
+			return make([][]byte, len(damage))
+		}
+		values := rebuild(g.id, g.keys, damage, proposals)
+		g.savedKeys().FindUnindexed(damage, values)
+		if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) {
+			for i, value := range rebuild(g.id, g.keys, damage, files.everyProposal(g.id)) {
+				if values[i] == nil {
+					values[i] = value
+				}
+			}
+		}
+		return values
+	}
+}
+
+func (g *Group) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
+	var damage []*engine.Damage
+	for _, w := range request.Values {
+		damage = append(damage, damageOf(w))
+	}
+	reply, rebuild := &replicapb.RepairReply{}, g.rebuilder()
+	g.host.offLoop(func() error { reply.Values = rebuild(damage); return nil }, func(error) { answer(reply) })
+}
+
+// proposals returns all that this node's log has of the group now. Ranging over it blocks, and skips what cannot be read.
+func (g *Group) proposals() iter.Seq[[]byte] {
+	l, reader := g.log, g.host.logs.reader()
+	onDisk, inMemory := slices.Clone(l.slots[:len(l.slots)-len(l.recent)]), slices.Clone(l.recent)
+	kept := l.keptEntries(replaced, beyondGap, givenUp, overtaken)
+	// Entries that have been trimmed, or cut off by a snapshot, stay on the disk for as long as other groups need their segments.
+	trimmed := &replicapb.Kept{From: location{segment: l.store.segments[0].number}.position(), To: l.store.written.position()}
+	if len(onDisk) > 0 {
+		trimmed.To = onDisk[0].at.position()
+	}
+	return func(yield func([]byte) bool) {
+		defer func() { _ = reader.close() }()
+		for _, e := range inMemory {
+			if !yieldProposals(e, yield) {
+				return
+			}
+		}
+		for _, s := range onDisk {
+			if !yieldProposals(reader.openAndRead(s.at), yield) {
+				return
+			}
+		}
+		stops := func(e *raftpb.Entry) bool { return !yieldProposals(e, yield) }
+		for _, found := range kept {
+			if slices.ContainsFunc(entriesOf(found), stops) {
+				return
+			}
+		}
+		found, _ := reader.readKept(g.id, trimmed)
+		_ = slices.ContainsFunc(entriesOf(found), stops)
+	}
+}
+
+func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
+	if data := e.GetData(); holdsProposals(data) {
+		for d := (decoder{rest: data[1:]}); len(d.rest) > 0; {
+			if !yield(d.bytes()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayNeedItsLog reports whether the replica knows of damage for which the logs have yet to be searched.
+func (g *Group) mayNeedItsLog() bool {
+	r := &g.repair
+	return !g.erasing && !g.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(g.keys.Damage()) > 0)
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// One value may hold many records: a run of a log does. Three replicas that are each damaged in a different record may
+// then all fail the same checksum, though every byte is right on two of them. So a replica that cannot supply a value
+// sends what is left of it, and the asker combines the pieces. The checksum says whether that is the value.
+
+// remains returns what is left of a value that is damaged here too, or nil. It blocks.
+func (g *Group) remains(key []byte, sum engine.Checksum) []byte {
+	keys := &storage.Remains{Reader: g.keys}
+	for value := range g.candidatesFor(keys, key, sum) {
+		if len(value) == int(sum.Size) && keys.MetDamage {
+			return value
+		}
+	}
+	return nil
+}
+
+// hasChecksum returns the test that combine needs for a stored value.
+func hasChecksum(sum engine.Checksum) func([]byte) bool {
+	return func(value []byte) bool { return engine.ChecksumOf(value) == sum }
+}
+
+// combine returns the sound value that some damaged copies of one length make together, or nil.
+func combine(copies [][]byte, sound func([]byte) bool) []byte {
+	for i, a := range copies {
+		for j, b := range copies[:i] {
+			if value := splice(a, b, sound); value != nil {
+				return value
+			}
+			for _, c := range copies[:j] {
+				value := make([]byte, len(a))
+				for k := range value {
+					value[k] = a[k]&b[k] | b[k]&c[k] | c[k]&a[k]
+				}
+				if sound(value) {
+					return value
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// startBytes is enough for any value's header.
+const startBytes = 64
+
+// blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read. They are no
+// witness: two such copies would outvote the one real one, and make one damaged disk pass for three.
+func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
+
+// agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
+func agreedStart(copies [][]byte) (start []byte) {
+	for i, a := range copies {
+		for _, b := range copies[:i] {
+			n := 0
+			for n < min(len(a), startBytes) && a[n] == b[n] {
+				n++
+			}
+			if n > len(start) {
+				start = slices.Clone(a[:n])
+			}
+		}
+	}
+	return start
+}
+
+// mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
+const mostSplices = 6
+
+// splice cuts two copies into stretches, at the widest gaps between the bytes in which they differ, and tries
+// every way of taking each stretch from one or the other.
+func splice(a, b []byte, sound func([]byte) bool) []byte {
+	type cut struct{ at, gap int }
+	var cuts []cut
+	for i, last := 0, -len(a); i < len(a); i++ {
+		if a[i] != b[i] {
+			cuts, last = append(cuts, cut{i, i - last}), i
+		}
+	}
+	slices.SortStableFunc(cuts, func(x, y cut) int { return cmp.Compare(y.gap, x.gap) })
+	cuts = cuts[:min(len(cuts), mostSplices)]
+	slices.SortFunc(cuts, func(x, y cut) int { return cmp.Compare(x.at, y.at) })
+	cuts = append(cuts, cut{at: len(a)})
+
+	value := slices.Clone(a)
+	for choice := range 1 << (len(cuts) - 1) {
+		for i, c := range cuts[:len(cuts)-1] {
+			copy(value[c.at:cuts[i+1].at], [...][]byte{a, b}[choice>>i&1][c.at:])
+		}
+		if sound(value) {
+			return value
+		}
+	}
+	return nil
+}
+
+var errMayHold = errors.New("it lacks a value that this replica may still be able to supply")
+
+// fillIn returns this replica's own copy of the value that a snapshot's chunk lacks, or nil. It blocks.
+//
+// The replica is about to give up all that it has. Its remains may yet make the value whole, or an entry of its log may
+// write it. So unless it is empty, it refuses the snapshot until the sender has written the value off. It refuses even
+// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that recovers.
+func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
+	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
+	if value := g.recall(key, sum); value != nil {
+		return value, nil
+	}
+	if value := in.rebuild([]*engine.Damage{damageOf(chunk.Damaged)})[0]; value != nil {
+		return value, nil
+	}
+	keys := &storage.Remains{Reader: g.keys}
+	if value := g.recallFrom(keys, key, sum); value != nil || !keys.Unreadable && (chunk.WrittenOff || in.replacesNothing) {
+		return value, nil
+	}
+	return nil, errMayHold
+}

@@ -1,0 +1,478 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Repair never destroys. A damaged replica is kept, and goes on serving whatever it can read. There are only two ways
+// in which it is mended, and neither gives up anything before the replacement is durable:
+//
+//   - A value is fetched by its key and its checksum, from the group's other replicas and then from the other
+//     region's. The store takes it only if it is byte for byte what was lost. So the source needs no trust, and no
+//     leader, quorum or order is involved: three replicas that are each damaged somewhere else mend one another.
+//     If no store has the value, it is put together from its remains (remains.go) and from the logs (rebuild.go).
+//   - Where that cannot help, because the others have overwritten the value or because the index is damaged in both
+//     its copies, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
+//     checksum, and the receiver fills it in from its own keys before it gives those up.
+//
+// A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
+// write that needs it is refused, or if it is in the log already, made void (void.go). Replicas whose indexes are all damaged
+// merge their checkpoints (merge.go). A group in which no replica can go on at all is put together from what each can read, and
+// re-seeded by the other region (reassemble.go).
+
+const (
+	// A request names so many values at most, and stops at so many bytes of them.
+	repairValues = 512
+	repairBytes  = 1 << 20
+	repairWait   = 2 * time.Second
+	// longestRepairPause is reached by doubling, while rounds of asking bring nothing.
+	longestRepairPause = 4 * second
+	// longestSearchPause is reached in the same way, between searches of the logs.
+	longestSearchPause = 60 * second
+	// replaceAfter is how long a replica that can still apply waits for values before it takes a snapshot.
+	replaceAfter = 30 * second
+	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails
+	// its checksum on every replica of the region. A disk that refuses reads, or a node that is down, may be back by then.
+	writeOffAfter = 60 * second
+)
+
+// repair is how far a replica has come with its damage.
+type repair struct {
+	damaged      int // values, and one for the index
+	indexDamaged bool
+	// lost has the values that every replica within reach was asked for in vain, by key.
+	lost map[string]lostValue
+	// source is a node of this region whose snapshot would get the replica further, as of the last round.
+	source string
+
+	busy       bool
+	after      []byte // the last key asked for, since a round may not cover all
+	at, pause  ticks  // of the next round
+	stuckSince ticks
+	searchAt   ticks // when the logs are next searched for values that are known to be lost
+
+	tried        map[string]ticks // see mayTry
+	reassembleAt ticks            // at the earliest
+}
+
+type lostValue struct {
+	*engine.Damage
+	writtenOffAt ticks
+	start        []byte // see LostStart
+}
+
+// repairRound asks one replica after another for some damaged values, until it has them all.
+type repairRound struct {
+	group        *Group
+	damage       []*engine.Damage
+	values       [][]byte   // nil while missing
+	remains      [][][]byte // see remains.go
+	localRemains []int      // how many of those came from this region
+	voidAt       position
+	local        []string
+	remote       []machine.Peer
+	replies      map[string]*replicapb.RepairReply // from this region
+	saved        *replicapb.Applied                // this replica's last checkpoint, if it is in trouble and can read which that is
+	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
+	searching bool
+}
+
+// HasLostValues reports whether every replica within reach has been asked in vain for some value.
+func (g *Group) HasLostValues() bool { return len(g.repair.lost) > 0 }
+
+// LostValue returns the damage to a key's value if that is one of them, and whether it is no longer worth waiting for.
+func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
+	if lost, known := g.repair.lost[string(key)]; known && g.keys.Damaged(key) {
+		return lost.Damage, g.host.now >= lost.writtenOffAt
+	}
+	return nil, false
+}
+
+// IsLost reports whether damage is to one of them. Safe from any goroutine.
+func (g *Group) IsLost(d *engine.Damage) bool {
+	lost := g.lostValues.Load()
+	return lost != nil && (*lost)[string(d.Key)].Damage != nil
+}
+
+// LostStart returns the first few bytes of such a value, as far as two replicas' remains of it agree. No checksum vouches for them.
+func (g *Group) LostStart(key []byte) []byte { return g.repair.lost[string(key)].start }
+
+// LostValues lists them in order.
+func (g *Group) LostValues() (lost []*engine.Damage) {
+	for _, key := range slices.Sorted(maps.Keys(g.repair.lost)) {
+		if d, _ := g.LostValue([]byte(key)); d != nil {
+			lost = append(lost, d)
+		}
+	}
+	return lost
+}
+
+// tendRepair runs once a tick.
+func (g *Group) tendRepair() {
+	h, r := g.host, &g.repair
+	if g.erasing || g.installing {
+		return
+	}
+	if g.noteTrouble(); g.spoiled && !g.rewinding {
+		g.rewind()
+	}
+	if g.excused() {
+		g.resume(nil)
+	}
+	// While there is damage, listing it costs too much for every tick.
+	if r.busy || h.now < r.at && (r.damaged > repairValues || g.abandoned() || len(g.keys.Damage()) <= r.damaged) {
+		return
+	}
+	var known []*engine.Damage
+	if !g.abandoned() {
+		known = g.keys.Damage()
+	}
+	if len(known) > r.damaged {
+		g.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged", len(known), "first", known[0])
+		r.pause = 0
+	}
+	if r.damaged = len(known); len(known) == 0 && g.held == nil {
+		*r = repair{}
+		g.lostValues.Store(nil)
+		if g.status.Ready {
+			g.log.scraps = nil
+		}
+		return
+	}
+	round := &repairRound{group: g, damage: r.next(known), replies: map[string]*replicapb.RepairReply{}}
+	if needed := engine.DamagedValue(g.held); needed != nil && !slices.ContainsFunc(round.damage, sameKey(needed)) {
+		round.damage = append(round.damage, needed)
+	}
+	round.values = make([][]byte, len(round.damage))
+	round.remains, round.voidAt = make([][][]byte, len(round.damage)), g.nextEntry()
+	round.localRemains, r.busy = make([]int, len(round.damage)), true
+	round.askAll()
+}
+
+func (round *repairRound) askAll() {
+	g := round.group
+	round.local, round.remote = union(g.fellows(), g.leavers()), nil
+	if remote := g.host.config.RemoteReplicas; remote != nil && g.id != DirectoryGroup {
+		round.remote = remote(uint32(g.id))
+	}
+	round.ask()
+}
+
+func wanted(d *engine.Damage) *replicapb.Wanted {
+	return &replicapb.Wanted{Key: d.Key, Size: d.Checksum.Size, Crc: d.Checksum.CRC, Remains: d.Remains}
+}
+
+func damageOf(w *replicapb.Wanted) *engine.Damage {
+	return &engine.Damage{Key: w.Key, Checksum: checksumOf(w), Remains: w.Remains}
+}
+
+func checksumOf(w *replicapb.Wanted) engine.Checksum {
+	return engine.Checksum{Size: w.Size, CRC: w.Crc}
+}
+
+func sameKey(as *engine.Damage) func(*engine.Damage) bool {
+	return func(d *engine.Damage) bool { return bytes.Equal(d.Key, as.Key) }
+}
+
+// fellows lists the other nodes of this region that may have a replica of the group.
+func (g *Group) fellows() []string {
+	roster, _ := g.committedRoster()
+	nodes := union(union(g.placement, roster.GetVoters()), roster.GetLearners())
+	return without(union(nodes, union(g.roster().GetVoters(), g.roster().GetLearners())), g.host.name)
+}
+
+// leavers lists the other nodes that have reported on the group and are up. One that the group has left keeps its
+// replica for as long as its leader has damage.
+func (g *Group) leavers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.reports)), func(node string) bool { return !g.host.Up(node) || g.reports[node].Nonce == 0 })
+}
+
+// next returns what one round should ask for, and takes the damage in turn so that what is lost starves nothing.
+func (r *repair) next(known []*engine.Damage) (some []*engine.Damage) {
+	first := slices.IndexFunc(known, func(d *engine.Damage) bool { return bytes.Compare(d.Key, r.after) > 0 })
+	size := 0
+	for i := 0; i < min(len(known), repairValues) && size < repairBytes; i++ {
+		d := known[(max(first, 0)+i)%len(known)]
+		some, size, r.after = append(some, d), size+int(d.Checksum.Size), d.Key
+	}
+	return some
+}
+
+// missing returns the places of the values that the round has yet to find, and their damage with its latest remains.
+func (round *repairRound) missing() (places []int, damage []*engine.Damage) {
+	for i, d := range round.damage {
+		if d.Key != nil && round.values[i] == nil {
+			d = &engine.Damage{Key: d.Key, Checksum: d.Checksum}
+			if remains := round.remains[i]; round.searching && len(remains) > 0 {
+				d.Remains = remains[len(remains)-1]
+			}
+			places, damage = append(places, i), append(damage, d)
+		}
+	}
+	return places, damage
+}
+
+func (round *repairRound) ask() {
+	h, request := round.group.host, &replicapb.RepairRequest{Group: uint32(round.group.id), Search: round.searching}
+	missing, damage := round.missing()
+	for _, d := range damage {
+		request.Values = append(request.Values, wanted(d))
+	}
+	var to machine.Peer
+	var node string
+	switch round.local = slices.DeleteFunc(round.local, func(node string) bool { return !h.want(node).up() }); {
+	case len(round.local) > 0 && (len(missing) > 0 || !round.searching): // each is asked, if only whether its snapshot would help
+		node, round.local = round.local[0], round.local[1:]
+		to = h.peer(node).address
+	case len(round.remote) > 0 && len(missing) > 0:
+		to, round.remote = round.remote[0], round.remote[1:]
+	case len(missing) > 0 && !round.searching:
+		round.search()
+		return
+	default:
+		round.save()
+		return
+	}
+	if at := round.voidAt; node != "" && at != (position{}) && !round.searching {
+		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.voidable().encode(), at.term, at.index
+	}
+	h.repairs.Ask(to, request, h.m.Now().Add(repairWait), func(reply *replicapb.RepairReply) {
+		if h.closed {
+			return
+		}
+		if reply != nil && node != "" && !round.searching {
+			round.replies[node] = reply
+		}
+		for i, value := range reply.GetValues()[:min(len(reply.GetValues()), len(missing))] {
+			if at, sum := missing[i], round.damage[missing[i]].Checksum; engine.ChecksumOf(value) == sum {
+				round.values[at] = value
+			} else if len(value) == int(sum.Size) && !blank(value) {
+				round.remains[at] = append(round.remains[at], value)
+				if node != "" {
+					round.localRemains[at]++
+				}
+			}
+		}
+		round.ask()
+	})
+}
+
+// search combines the remains of the values that no store has. It then has this replica and all others search their logs.
+func (round *repairRound) search() {
+	g, r := round.group, &round.group.repair
+	_, damage := round.missing()
+	isNew := func(d *engine.Damage) bool { return r.lost[string(d.Key)].Damage == nil }
+	var rebuild func([]*engine.Damage) [][]byte
+	if now := g.host.now; now >= r.searchAt || slices.ContainsFunc(damage, isNew) {
+		rebuild, r.searchAt = g.rebuilder(), now+min((now-cmp.Or(r.stuckSince, now))/2, longestSearchPause)
+	}
+	round.searching = true
+	g.host.offLoop(func() error {
+		missing, _ := round.missing()
+		for _, i := range missing {
+			d := round.damage[i]
+			if own := g.remains(d.Key, d.Checksum); own != nil {
+				round.remains[i] = append(round.remains[i], own)
+			}
+			round.values[i] = combine(round.remains[i], hasChecksum(d.Checksum))
+		}
+		if missing, damage := round.missing(); rebuild != nil {
+			for i, value := range rebuild(damage) {
+				round.values[missing[i]] = value
+			}
+		}
+		return nil
+	}, func(error) {
+		if rebuild != nil {
+			round.askAll()
+		} else {
+			round.save()
+		}
+	})
+}
+
+func (round *repairRound) save() {
+	g := round.group
+	var left []*engine.Damage
+	troubled := g.troubledSince != 0 || g.unread()
+	g.host.offLoop(func() error {
+		defer func() {
+			if troubled {
+				round.saved = savedIn(g.id, g.savedKeys()) // the disk may have recovered
+			}
+			left = g.keys.Damage()
+		}()
+		return g.keys.Repair(round.damage, round.values)
+	}, func(err error) {
+		switch g.repair.busy = false; {
+		case err != nil && !noRoom(err) && !isDamage(err):
+			g.host.must(err, "repairing a replica")
+		case g.erasing || g.installing:
+		case round.saved != nil && g.unread() && !g.spoiled:
+			g.reopen(round.saved)
+		case g.abandoned():
+			round.finish(nil)
+		default:
+			round.finish(left)
+		}
+	})
+}
+
+// finish decides what follows a round, given the damage that is left.
+func (round *repairRound) finish(left []*engine.Damage) {
+	g := round.group
+	h, r := g.host, &g.repair
+	lost, repaired := map[string]lostValue{}, len(round.damage)
+	for _, d := range left {
+		i := slices.IndexFunc(round.damage, sameKey(d))
+		if i >= 0 {
+			repaired--
+		}
+		was, known := r.lost[string(d.Key)]
+		if known = known && was.Checksum == d.Checksum; !known {
+			was = lostValue{Damage: d, writtenOffAt: h.now + writeOffAfter}
+		}
+		if i >= 0 {
+			was.start = agreedStart(round.remains[i])
+		}
+		if i >= 0 && round.localRemains[i] >= len(g.fellows()) && errors.Is(d, engine.ErrChecksum) {
+			was.writtenOffAt = 0
+		}
+		if known || i >= 0 && round.values[i] == nil && len(round.replies) > 0 {
+			lost[string(d.Key)] = was
+		}
+	}
+	if r.pause = min(2*r.pause+1, longestRepairPause); len(r.lost) < len(lost) && len(lost) < len(left) {
+		r.pause = 0 // some values have yet to be asked for
+	}
+	r.lost, r.damaged = lost, len(left)
+	g.lostValues.Store(&lost)
+	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
+		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
+		h.repaired += uint64(repaired)
+		r.pause, r.stuckSince, g.troubledSince = 0, 0, 0
+	} else if r.stuckSince == 0 {
+		r.stuckSince = h.now
+	}
+	r.at, r.source = h.now+r.pause, ""
+	if g.resume(left) || g.spoiled || len(left) == 0 && g.held == nil {
+		return
+	}
+	round.proposeVoid()
+	if r.source = round.chooseSource(g.stateless || r.indexDamaged); r.source != "" && g.held == nil {
+		g.hold(left[0])
+	} else if r.source == "" && g.hasWholeLog() {
+		g.startOver()
+	} else if r.source == "" && round.mergeOrAdvance() {
+		return
+	} else if r.source == "" && round.allStuck() {
+		round.reassemble(left)
+	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
+		h.save(g) // the value may have been overwritten since the last checkpoint
+	}
+}
+
+// chooseSource returns a node whose snapshot the replica should take, or "".
+//
+// A replica that is held has nothing to lose, and takes any that would get it past where it is held. Each such snapshot moves it forward, so
+// three that are held on the same value come to rest. One that still serves stops only if all the others can stand in.
+func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
+	g := round.group
+	due := indexDamaged || g.repair.stuckSince != 0 && g.host.now-g.repair.stuckSince > replaceAfter
+	for _, node := range g.fellows() {
+		switch reply := round.replies[node]; {
+		case g.held == nil && (!due || !reply.GetReady()):
+			return ""
+		case reply == nil || reply.IndexDamaged:
+		case g.held != nil && reply.AppliedIndex >= max(g.applied.Index+1, g.failedOn.index),
+			reply.Ready && g.failedOn.index == 0 && (indexDamaged || !reply.Damaged):
+			if reply.AppliedIndex >= round.replies[source].GetAppliedIndex() {
+				source = node
+			}
+		}
+	}
+	return source
+}
+
+// answerRepair runs whatever state the replica is in, since the checksums vouch for all that it sends.
+func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
+	g := h.groups[GroupID(request.Group)]
+	if g == nil || h.closed {
+		answer(&replicapb.RepairReply{})
+		return
+	}
+	if request.Search {
+		g.answerSearch(request, answer)
+		return
+	}
+	if request.Piece != nil {
+		g.answerPiece(request.Piece, answer)
+		return
+	}
+	reply := &replicapb.RepairReply{
+		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless, Held: g.held != nil, Stuck: g.stuck(), Abandoned: g.abandoned(),
+		Summary: g.log.state.GetSummary(),
+	}
+	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
+		g.promise(position{request.VoidTerm, request.VoidIndex})
+		reply.Voidable, reply.Life = request.Voidable, h.m.Self().Life
+	}
+	troubled := g.troubledSince != 0
+	h.offLoop(func() error {
+		for _, w := range request.Values {
+			value := g.recall(w.Key, checksumOf(w))
+			if value == nil {
+				value = g.remains(w.Key, checksumOf(w))
+			}
+			reply.Values = append(reply.Values, value)
+		}
+		if troubled {
+			reply.Saved = savedIn(g.id, g.savedKeys())
+		}
+		known := g.keys.Damage()
+		reply.Damaged, reply.IndexDamaged = len(known) > 0, reply.IndexDamaged || len(known) > 0 && known[0].Key == nil
+		return nil
+	}, func(error) { answer(reply) })
+}
+
+// recall returns a value with this checksum that some replica keeps under a key, or nil. It blocks.
+func (g *Group) recall(key []byte, sum engine.Checksum) []byte {
+	for value := range g.keys.Versions(key) {
+		if engine.ChecksumOf(value) == sum {
+			return value
+		}
+	}
+	return g.recallFrom(g.keys, key, sum)
+}
+
+func (g *Group) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
+	for value := range g.candidatesFor(keys, key, sum) {
+		if engine.ChecksumOf(value) == sum {
+			return value
+		}
+	}
+	return nil
+}
+
+// candidatesFor yields what another replica may have under a key, with nil for what cannot be read.
+func (g *Group) candidatesFor(keys storage.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
+	if recall := g.host.config.Recall; recall != nil && g.id != DirectoryGroup {
+		return recall(g.id, keys, key, int(sum.Size))
+	}
+	value, _ := keys.Get(key)
+	return slices.Values([][]byte{value})
+}
+
+// Repaired counts the damaged values that this process has got rid of without a snapshot.
+func (h *Host) Repaired() uint64 { return h.repaired }

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// The entries beyond a gap that nobody can fill cannot be applied: a condition or a quota in any of them may have depended
+// on what is missing, so they could get other answers than their clients were given. The group goes on without them. But they
+// may be acknowledged writes, and they are intact. So before a replica lets go of entries that it gave up (kept.go), it sends
+// their writes to the leader, whose state machine files those that the group lacks.
+//
+// The writes go newest first, a piece at a time, and stop at the first that the group turns out to have: it then has all
+// the earlier ones too. Every replica sends its own, and starts over after a restart, so filing must be idempotent.
+
+// Rescuer is a state machine that can take in writes which its log has lost.
+type Rescuer interface {
+	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
+	// It blocks, and may run beside any other method. It must not need the state, which an erased replica may never have again.
+	Extract(proposals []Proposal, yield func(proposal int, write []byte)) error
+	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
+	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
+	Rescue(writes [][]byte, done func(ok, hadFirst bool))
+}
+
+// Proposal is one that was given up. Order rises along the log, and is the same on every replica.
+type Proposal struct {
+	Order uint64
+	Data  []byte
+}
+
+const (
+	// placeBits is enough for the proposals of one entry.
+	placeBits = 20
+	// rememberedTerms bounds Applied.TermEnds. The writes of an older term are filed whether or not the group has them.
+	rememberedTerms = 32
+	rescueBytes     = 256 << 10
+	rescueWait      = 10 * time.Second
+	// rereadAfter is how long a replica waits to try again what the disk failed to read.
+	rereadAfter = 30 * second
+)
+
+// rescue is how far a replica has come with the stretches that it gave up.
+type rescue struct {
+	busy bool
+	at   ticks // no sooner
+	of   []*replicapb.Kept
+	// unsent has the writes of each fragment, oldest first. whole says that the disk returned all their bytes.
+	unsent [][]*replicapb.GivenUp
+	whole  bool
+}
+
+// endTerm runs before the first entry of another term is applied.
+func endTerm(a *replicapb.Applied) {
+	ends := slices.Clone(a.TermEnds[max(0, len(a.TermEnds)+1-rememberedTerms):])
+	a.TermEnds = append(ends, &replicapb.Position{Term: a.Term, Index: a.Index})
+}
+
+// inHistory reports whether an entry is known to be one of those that a leader has applied, or will.
+func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
+	return p.GetTerm() == a.Term ||
+		slices.ContainsFunc(a.TermEnds, func(end *replicapb.Position) bool { return end.Term == p.GetTerm() && end.Index >= p.GetIndex() })
+}
+
+// rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
+func (g *Group) rescued(leader string) bool {
+	r, stretches := &g.rescue, keptFor(g.log.head.Kept, needRescue...)
+	state, can := g.state.(Rescuer)
+	beforeALoss := func(k *replicapb.Kept) bool { return lastMark(k.Lineage) != lastMark(g.applied.Lineage) }
+	switch {
+	case len(stretches) == 0:
+		return true
+	case r.busy || g.host.now < r.at:
+	case !can || g.status.Ready && !slices.ContainsFunc(stretches, beforeALoss):
+		g.finishRescue()
+	case !slices.Equal(r.of, stretches):
+		g.readGivenUp(state, stretches)
+	case len(r.unsent) > 0:
+		g.sendGivenUp(leader)
+	case r.whole:
+		g.finishRescue()
+	default:
+		g.logger().Error("the disk fails to read entries that were given up; see docs/runbooks/damaged-data.md")
+		*r = rescue{at: g.host.now + rereadAfter}
+	}
+	return false
+}
+
+// finishRescue leaves the intact entries for the search of the logs.
+func (g *Group) finishRescue() {
+	kept := keptFor(g.log.head.Kept, replaced, beyondGap)
+	for _, k := range keptFor(g.log.head.Kept, givenUp, overtaken) {
+		kept = append(kept, &replicapb.Kept{Reason: replaced, From: k.From, To: k.To, Lineage: k.Lineage})
+	}
+	g.log.setKept(kept)
+	g.rescue = rescue{}
+}
+
+func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
+	reader, read := g.host.logs.reader(), rescue{of: stretches, whole: true}
+	g.rescue.busy = true
+	g.host.offLoop(func() (err error) {
+		var found []*fragment
+		for _, k := range keptFor(stretches, givenUp, overtaken) {
+			more, whole := reader.readKept(g.id, k)
+			found, read.whole = append(found, more...), read.whole && whole
+		}
+		intact := slices.Clip(found)
+		for _, k := range stretches {
+			more, whole := reader.salvage(g.id, k, intact)
+			found, read.whole = append(found, more...), read.whole && whole
+		}
+		read.unsent, err = extractWrites(state, found)
+		return err
+	}, func(err error) {
+		if g.rescue = read; err != nil {
+			g.rescue = rescue{at: g.host.now + second}
+		}
+	})
+}
+
+// extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
+func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
+	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
+	type source struct {
+		fragment int
+		entry    *replicapb.Position
+	}
+	var proposals []Proposal
+	var sources []source
+	run := 0
+	for i, f := range fragments {
+		if i > 0 && fragments[i-1].last() != (position{f.termBefore, f.first - 1}) {
+			run = i
+		}
+		for _, e := range f.entries {
+			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
+			yieldProposals(e, func(data []byte) bool {
+				if len(data) > 0 { // or else it is lost
+					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
+				}
+				order++
+				return true
+			})
+		}
+	}
+	unsent = make([][]*replicapb.GivenUp, len(fragments))
+	err = state.Extract(proposals, func(proposal int, write []byte) {
+		from := sources[proposal]
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write})
+	})
+	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
+}
+
+func (g *Group) sendGivenUp(leader string) {
+	h, r := g.host, &g.rescue
+	writes := r.unsent[0]
+	n := len(writes) - 1
+	for size := len(writes[n].Write); n > 0 && size+len(writes[n-1].Write) <= rescueBytes; n-- {
+		size += len(writes[n-1].Write)
+	}
+	answered := func(reply *replicapb.GapReply) {
+		switch r.busy = false; {
+		case !reply.GetRescued():
+			r.at = h.now + second/2
+		case n == 0 || reply.HadFirst:
+			r.unsent = r.unsent[1:]
+		default:
+			r.unsent[0] = writes[:n]
+		}
+	}
+	if r.busy = leader != ""; leader == h.name {
+		g.answerRescue(writes[n:], answered)
+	} else if r.busy {
+		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(g.id), GivenUp: writes[n:]}, h.m.Now().Add(rescueWait), answered)
+	}
+}
+
+func (g *Group) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
+	var lost [][]byte
+	for _, w := range given {
+		if !inHistory(g.applied, w.Entry) {
+			lost = append(lost, w.Write)
+		}
+	}
+	state, can := g.state.(Rescuer)
+	if !can || !g.status.Leading || len(lost) == 0 {
+		answer(&replicapb.GapReply{Rescued: g.status.Leading, HadFirst: true})
+		return
+	}
+	state.Rescue(lost, func(ok, hadFirst bool) {
+		answer(&replicapb.GapReply{Rescued: ok, HadFirst: hadFirst || len(lost) < len(given)})
+	})
+}

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// A Lossy Restart reports what the group lost before it. A rival history with a Restart of its own may have acknowledged
+// writes later than that, so to erase it is a further loss, which needs a further Restart. Only the replica that is erased
+// knows of it. So its log's head says that it is Forked, from before the first entry is dropped until that Restart is applied.
+
+// noteFork must precede any erasure in favour of another replica's history. The report is nil if nothing is known of that.
+//
+// A Restart that is not known to be committed does not count. No write is proposed before it is applied, and the
+// commit index is saved with every append, so the replica holds no write that came after it.
+func (g *Group) noteFork(winner *replicapb.Report) {
+	if committed, _ := g.lineage(); !g.erasing && (winner == nil || !holdsMark(winner, lastMark(committed))) {
+		g.log.head.Forked = true
+		g.log.saveHead()
+	}
+}
+
+// reportFork keeps a voter that is Forked in doubt until a Lossy Restart follows. The doubt that it raised on comparing
+// logs is not always enough: the others may commit a Restart of their own in that term, before they hear of it.
+// And a replica that came back as a learner has compared no logs.
+func (g *Group) reportFork() {
+	if !g.log.head.Forked || g.doubt.term > g.applied.RestartTerm || !slices.Contains(g.roster().GetVoters(), g.host.name) {
+		return
+	}
+	mark := lastMark(g.applied.Lineage)
+	if g.doubt.lossy && mark != g.doubtedMark {
+		g.log.head.Forked = false
+		g.log.saveHead()
+		return
+	}
+	g.doubt, g.doubtedMark = doubt{term: g.term() + 1, lossy: true}, mark
+	g.owe(g.doubt)
+}

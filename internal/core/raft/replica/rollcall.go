@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A leader cannot know that it still leads: it may have been paused, or cut off just as it invited a
+// successor. It can only know that it led at some moment in the past. A roll call finds such a moment
+// for all of a node's groups, with one question to each peer.
+//
+// The argument is that of Raft's quorum read. A successor needs the votes of a majority, and a voter's
+// term rises with its vote. So if a majority is still in the leader's term after the question was
+// asked, nobody had succeeded it before then. That rests on no timeout and on no clock's rate.
+//
+// A roll call travels by the same connection as entries do, so it also shows when that one is stuck
+// while pulses still arrive by theirs. Such a peer counts as down, and is told so. Otherwise a leader
+// that can commit nothing would keep its followers for ever, and what it had proposed would take
+// effect whenever the connection recovered, long after the client had given up.
+//
+// Lastly it tells a leader that it has been replaced, when nobody else will. The others may have removed it from the group
+// while it slept, and ignore all that it sends because it may be a rival (lineage.go). They are up, and follow another.
+
+// cloggedAfter is how long a peer may leave roll calls unanswered. It is long, since they queue behind entries.
+const cloggedAfter = 3 * second
+
+// CallRoll asks the followers of the groups that this node leads whether they still follow it.
+func (h *Host) CallRoll() {
+	if h.closed {
+		return
+	}
+	for _, p := range h.peerList {
+		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) }
+		if p.heard && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
+			p.callRoll()
+		}
+	}
+}
+
+func (p *peer) callRoll() {
+	h, asked := p.host, p.host.m.Now()
+	p.unansweredSince = cmp.Or(p.unansweredSince, h.now)
+	if !p.clogged && h.now-p.unansweredSince > cloggedAfter {
+		h.m.Log().Warn("a node sends pulses but does not answer where entries go; treating it as down", "peer", p.name)
+		p.change(func() { p.clogged = true })
+	}
+	h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(time.Duration(cloggedAfter)*tick), func(a *replicapb.RollAnswer) {
+		if a != nil && !h.closed {
+			p.change(func() { p.unansweredSince, p.clogged = 0, false })
+			p.answeredRoll(a, asked)
+		}
+	})
+}
+
+func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
+	if p := h.peers[raftID(from.Name)]; p != nil && p.life == from.Life {
+		p.hear()
+	}
+	a := &replicapb.RollAnswer{}
+	for _, g := range h.sorted {
+		if g.leader != nil && g.leader.name == from.Name && g.leader.life == from.Life {
+			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
+		}
+	}
+	answer(a)
+}
+
+func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
+	for i := range min(len(a.Groups), len(a.Terms)) {
+		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
+			f := g.follower(p.name)
+			f.followedAt = max(f.followedAt, asked)
+		}
+	}
+	for _, g := range p.host.sorted {
+		if g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) {
+			f := g.follower(p.name)
+			if f.askedAt = max(f.askedAt, asked); g.strays(f) {
+				g.wake()
+			}
+		}
+	}
+}
+
+// strays reports whether a voter has long answered roll calls without following this leader. One that is
+// being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
+func (g *Group) strays(f *follower) bool {
+	return f.askedAt.Sub(max(f.followedAt, g.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil && !f.sentWhole
+}
+
+// deserted reports whether so many voters stray that the rest are no majority.
+func (g *Group) deserted() bool {
+	voters, straying := g.roster().GetVoters(), 0
+	for _, node := range voters {
+		if f := g.lead.followers[node]; f != nil && g.strays(f) {
+			straying++
+		}
+	}
+	return 2*straying >= len(voters)
+}
+
+// LedAt returns the latest instant at which this replica is known to have had no successor. It returns
+// zero if the replica does not lead, or if no roll call has shown that it does.
+func (g *Group) LedAt() machine.Instant {
+	if g.lead == nil || !g.status.Leading {
+		return 0
+	}
+	instants := make([]machine.Instant, 0, 4)
+	for _, node := range g.roster().GetVoters() {
+		if node == g.host.name {
+			instants = append(instants, g.host.m.Now())
+		} else {
+			instants = append(instants, g.follower(node).followedAt)
+		}
+	}
+	return reachedByMost(instants)
+}

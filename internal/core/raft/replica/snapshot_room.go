@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// A snapshot is written beside the replica that it replaces, so the disk must hold both. If it cannot, the old
+// replica has to go first, and that is allowed only once it is known not to be the last good one of anything.
+// So the node first takes the snapshot as a rehearsal, and keeps none of it. By its end the sender has read
+// every record and checked every checksum. If all the other voters are then current, the old replica is
+// erased, and the next snapshot fits.
+
+// roomForSnapshots returns how many more bytes of snapshots the disk can take. Clients' writes stop with twice
+// as much left as this leaves, so that a replica which fits on the leader's disk fits on one of the same size.
+func (h *Host) roomForSnapshots() (room int64, known bool) {
+	p := h.pressure.Load()
+	room = int64(p.DiskFree) - int64(leastFreeBytes(p.DiskTotal)/2)
+	for _, g := range h.sorted {
+		if in := g.incoming; in != nil && in.builder != nil {
+			room -= max(int64(in.offer.Bytes)-in.bytes, 0)
+		}
+	}
+	return room, p.DiskTotal > 0
+}
+
+// findRoom decides whether an offer can be taken, and whether only as a rehearsal.
+func (g *Group) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
+	h := g.host
+	room, known := h.roomForSnapshots()
+	switch lacking := int64(offer.Bytes) - room; {
+	case !known || lacking <= 0:
+		return true, false
+	case h.receiving > 0:
+		return false, false // that one will free the replica that it replaces
+	case (g.applied.Index != 0 || g.stateless) && lacking <= int64(h.StoredBytes(g.id)) && g.redundant():
+		return true, true
+	}
+	if h.now >= h.warnOfRoomAt {
+		h.warnOfRoomAt = h.now + 60*second
+		g.logger().Warn("this replica stays behind, since the disk has no room for its snapshot; see docs/runbooks/disk-filling.md",
+			"bytes", offer.Bytes, "room", room)
+	}
+	return false, false
+}
+
+// redundant reports whether the group has two other voters or more, and all of them are current.
+func (g *Group) redundant() bool {
+	others := without(g.roster().GetVoters(), g.host.name)
+	if g.abandoned() {
+		others = g.fellows()
+	}
+	return len(others) >= 2 && !slices.ContainsFunc(others, func(node string) bool { return !g.knownCurrent(node) })
+}
+
+// rehearse takes a chunk and keeps nothing of it. It refuses one that lacks a value which this replica has. The sender
+// will have fetched that before it tries again.
+func (g *Group) rehearse(in *incoming, chunk *replicapb.Chunk) {
+	var needed bool
+	g.host.offLoop(func() error {
+		if chunk.Damaged != nil {
+			value, err := in.fillIn(g, chunk)
+			needed = value != nil || err != nil
+		}
+		return nil
+	}, func(error) {
+		switch {
+		case g.incoming != in:
+		case needed:
+			g.abortIncoming()
+			g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+		case chunk.Last:
+			g.endRehearsal(in)
+		default:
+			g.sendReply(in.from, in.id, replicapb.Reply_MORE)
+		}
+	})
+}
+
+// endRehearsal makes room for a snapshot that has arrived whole.
+func (g *Group) endRehearsal(in *incoming) {
+	verdict := g.judge(in.from, in.offer)
+	g.abortIncoming()
+	g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+	if verdict == replicapb.Reply_MORE && g.redundant() {
+		g.host.warnOfRoomAt = g.host.now + transferTimeout // by when the disk has been measured again
+		g.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it")
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// openStore opens what holds every copy's state.
+func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID) (*storage.Store, error) {
+	unsaved := int64(unsavedShare(c.MemoryBytes))
+	e, err := segments.Open(engine.Config{
+		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
+		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return storage.NewStore(e, m.Self().Life), nil
+}
+
+// appliedStates finds every group that has state in the store. If one's cannot be read, it is nil, and damage says why.
+func appliedStates(e *segments.Store) (states map[GroupID]*replicapb.Applied, damage map[GroupID]error, _ error) {
+	spaces, err := e.Spaces()
+	if err != nil {
+		return nil, nil, err
+	}
+	states, damage = map[GroupID]*replicapb.Applied{}, map[GroupID]error{}
+	for _, space := range spaces {
+		id := GroupID(space)
+		if states[id], damage[id] = readApplied(id, e.Space(space)); damage[id] != nil && !isDamage(damage[id]) {
+			return nil, nil, damage[id]
+		}
+	}
+	return states, damage, nil
+}
+
+func readApplied(id GroupID, from segments.Reader) (*replicapb.Applied, error) {
+	value, err := from.Get(id.appliedKey(), nil)
+	if isDamage(err) {
+		if spare, _ := from.Get(id.spareAppliedKey(), nil); spare != nil {
+			value, err = spare, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	applied := &replicapb.Applied{}
+	if value == nil || applied.UnmarshalVT(value) != nil {
+		return nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
+	}
+	return applied, nil
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// A proposal may be committed that no replica can apply, since it needs a value that is damaged on them all. Waiting
+// would then cost the whole group, for the sake of one value. But if no replica has ever applied the proposal, nobody
+// has been told that it took effect, and it may as well have been lost on its way to the leader. So the leader commits
+// a void: an entry which says that every replica is to skip that one proposal. Held replicas look ahead in the log for it.
+//
+// All rests on "no replica has ever". Every member must say that it is held on that very proposal, and that it met it
+// for the first time: not while it applied its log again, after a restart or a hold, since it may have acknowledged
+// the write before the damage came. In saying so it promises not to resume until it knows whether the void was
+// committed, even if the other region supplies the value meanwhile.
+//
+// A restart forgets the promise, and an old disk may have the value. Such a replica may apply the proposal before it
+// sees the void. It is not ready until it has passed the void, and there it finds that it did not skip what it
+// should have. It then waits for a snapshot.
+
+// proposalID names a proposal by the index of its entry and its place in that. The zero value names none.
+type proposalID struct{ index, place uint64 }
+
+func (p proposalID) encode() *replicapb.ProposalID {
+	return &replicapb.ProposalID{Index: p.index, Place: p.place}
+}
+
+func proposalIDOf(p *replicapb.ProposalID) proposalID { return proposalID{p.GetIndex(), p.GetPlace()} }
+
+// void is one in the log.
+type void struct {
+	index uint64
+	of    proposalID
+}
+
+func voidIn(e *raftpb.Entry) *void {
+	data := e.GetData()
+	if len(data) != 17 || data[0] != kindVoid {
+		return nil
+	}
+	return &void{e.GetIndex(), proposalID{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[9:])}}
+}
+
+// committedVoids returns those that are not yet applied.
+func (l *raftLog) committedVoids() []void {
+	return slices.DeleteFunc(slices.Clone(l.voids), func(v void) bool { return v.index > l.head.Commit })
+}
+
+func findVoid(voids []void, of proposalID) int {
+	return slices.IndexFunc(voids, func(v void) bool { return v.of == of })
+}
+
+// skips reports whether a proposal is void, and notes that the void was heeded.
+func (j *applyJob) skips(p proposalID) bool {
+	i := findVoid(j.voids, p)
+	if i >= 0 {
+		j.applied.Heeded = append(slices.Clip(j.applied.Heeded), j.voids[i].index)
+	}
+	return i >= 0
+}
+
+var errDiverged = errors.New("its state is not the group's: it has applied a proposal that was made void, or one of the two was reassembled")
+
+// pass takes the void's own entry.
+func (j *applyJob) pass(v *void) bool {
+	if j.diverged = !slices.Contains(j.applied.Heeded, v.index) && j.applied.Marker == nil; !j.diverged {
+		j.applied.Heeded = slices.DeleteFunc(slices.Clone(j.applied.Heeded), func(index uint64) bool { return index == v.index })
+	}
+	return !j.diverged
+}
+
+// noteFailure records what a job failed on, before the replica is held for it.
+func (g *Group) noteFailure(j *applyJob) {
+	switch {
+	case j.diverged:
+		g.stateless, j.err = true, fmt.Errorf("%w: %w", engine.ErrDamaged, errDiverged)
+	case isDamage(j.err) && g.held == nil:
+		g.failedOn, g.firstTime = j.failedOn, g.sound && j.failedOn.index > max(g.shown, g.floor.index)
+	}
+}
+
+// voidable returns the proposal that the replica is held on, if it has never applied that.
+func (g *Group) voidable() proposalID {
+	if g.held == nil || !g.firstTime || !g.sound {
+		return proposalID{}
+	}
+	return g.failedOn
+}
+
+// promise has the replica stay held until it knows whether a leader's next entry was a void.
+func (g *Group) promise(next position) {
+	if g.promised.before(next) {
+		g.promised = next
+	}
+}
+
+func (g *Group) boundByPromise() bool {
+	term, _ := g.log.Term(g.log.head.Commit)
+	return position{term, g.log.head.Commit}.before(g.promised)
+}
+
+// nextEntry returns where a leader's void would go, or zero if it has none to propose.
+func (g *Group) nextEntry() position {
+	if g.lead == nil || g.voidable() == (proposalID{}) || findVoid(g.log.voids, g.failedOn) >= 0 || g.node.HasReady() {
+		return position{}
+	}
+	return position{g.term(), g.log.last().index + 1}
+}
+
+// proposeVoid does so if every other member has promised, in its present life, and nothing has changed here since they were asked.
+func (round *repairRound) proposeVoid() {
+	g := round.group
+	if round.voidAt == (position{}) || round.voidAt != g.nextEntry() {
+		return
+	}
+	for _, node := range g.fellows() {
+		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.failedOn || reply.Life != g.host.peer(node).life {
+			return
+		}
+	}
+	g.logger().Error("no replica can apply a write, which was never acknowledged; dropping it", "index", g.failedOn.index, "error", g.held)
+	g.promise(round.voidAt)
+	_ = g.node.Propose(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindVoid}, g.failedOn.index), g.failedOn.place))
+	g.touch()
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+)
+
+// WatermarkBytes is the length of Config.Watermark.
+const WatermarkBytes = 16
+
+// A disk cannot show that it is current: a copy taken before the last write looks exactly like a disk
+// whose process died before that write. The proof must be kept somewhere else.
+//
+// So after each sync, and before anything is acknowledged, the host stores how far the log is durable in
+// memory that outlives the process but not the machine. A later process whose log reaches that far has
+// all that its predecessors acknowledged. After a reboot the memory is blank, and nothing is proved.
+//
+// Position alone would not do. Suppose that a backup is restored and runs to position 20, and that the
+// original disk, which had reached 30, is then put back: it passes 20, and lacks the backup's writes. So
+// a disk that is not proved current gets a new random name, and the watermark holds the name too.
+type watermark struct {
+	// memory holds the disk's name, or zeros while the watermark proves nothing, and then the position.
+	memory []byte
+	name   []byte
+	// armsAfter is the sync after which the watermark can be armed, or zero if none is awaited.
+	armsAfter uint64
+}
+
+const diskNameBytes = 8
+
+func (l location) position() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
+
+// openWatermark reports whether the copies that were just read hold all that this node ever acknowledged.
+func (h *Host) openWatermark(copies []storedCopy) (current bool) {
+	w, path := &h.watermark, h.folder.path(diskNameFile)
+	if w.memory = h.config.Watermark; w.memory == nil {
+		w.memory = make([]byte, WatermarkBytes)
+	}
+	w.name, _ = durable.ReadFile(h.config.FS, path) // a disk without a name is not proved current
+	reaches := h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
+	if w.armed() && reaches && !slices.ContainsFunc(copies, func(c storedCopy) bool { return c.shortened }) {
+		return true
+	}
+	if !w.blank() { // the disk is not merely unproved but known to lack something, which no standing word covers
+		for _, c := range copies {
+			c.log.noteForgotten()
+		}
+		// The watermark is the only evidence of that until the notes are durable, so it is cleared only afterwards.
+		sync, synced := h.logs.seal()
+		if err := sync(); err != nil {
+			h.m.Soon(func() { h.must(err, "syncing the log") })
+			return false
+		}
+		synced()
+	}
+	w.disarm()
+	w.name = binary.LittleEndian.AppendUint64(nil, h.m.Random()|1)
+	if err := durable.WriteFile(h.config.FS, path, w.name); err != nil {
+		h.m.Log().Warn("the next start will be unable to prove that this disk is current", "error", err)
+	}
+	return false
+}
+
+func (w *watermark) armed() bool { return bytes.Equal(w.memory[:diskNameBytes], w.name) }
+
+func (w *watermark) blank() bool { return binary.LittleEndian.Uint64(w.memory) == 0 }
+
+// raise records that the log is durable up to a location.
+func (w *watermark) raise(to location) {
+	binary.LittleEndian.PutUint64(w.memory[diskNameBytes:], to.position())
+}
+
+// disarm must be called whenever a replica may lack something that this node once acknowledged.
+// Otherwise a node that died before it had caught up would pass for current at its next start.
+//
+// A new, empty replica is the exception, since its own log says that it has yet to catch up. A node is given
+// one just when a voter is gone, which is when its other replicas most need their proof.
+func (w *watermark) disarm() {
+	clear(w.memory[:diskNameBytes])
+	w.armsAfter = 0
+}
+
+// armWatermark runs once a tick. It waits until every replica has caught up, and then until that is durable.
+func (h *Host) armWatermark() {
+	switch w := &h.watermark; {
+	case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):
+	case w.armsAfter == 0:
+		w.armsAfter = h.syncer.request()
+		h.turnSoon()
+	case h.syncer.durable >= w.armsAfter:
+		copy(w.memory, w.name)
+	}
+}
+
+func (g *Group) behind() bool { return !g.status.Ready }

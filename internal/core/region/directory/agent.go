@@ -1,0 +1,190 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// agent keeps this node's session with the steward.
+//
+// A session begins with a ticket, drawn at random and sent to whoever may lead. A steward answers
+// only after a barrier, so what it sends is no older than the ticket, and the next ticket is drawn
+// after that. The charts that a node acts on therefore never go back, unless the directory does.
+type agent struct {
+	*Service
+	ticket  uint64 // of the next session
+	seeking cooldown
+	chasing cooldown
+	// hintedAt is when a node that holds the directory last answered.
+	hintedAt machine.Instant
+
+	session  uint64 // the ticket of the present one
+	leader   machine.Peer
+	sequence uint64
+	heard    machine.Instant // zero if the session is over
+
+	beating   cooldown
+	holdings  *directorypb.Holdings
+	confirmed uint64 // the revision of holdings that the steward has
+
+	obeyed    uint64 // the edition last placed
+	reminding cooldown
+}
+
+// informed reports whether a steward has spoken to this process.
+func (a *agent) informed() bool { return a.session != 0 }
+
+func (a *agent) connected() bool {
+	return a.heard != 0 && a.m.Now().Sub(a.heard) < silence(len(a.known()))
+}
+
+func (a *agent) tick() {
+	now := a.m.Now()
+	if !a.connected() {
+		a.seek(now)
+		return
+	}
+	if a.takeStock() || now >= a.beating.next {
+		a.report(nil)
+	}
+	if a.near.edition != 0 && findMember(a.near.chart, a.name) == nil && a.reminding.due(now, time.Minute) {
+		a.m.Log().Warn("this node is not a member of its region and is given no copies; to admit it, run: homeport node add " + a.name)
+	}
+}
+
+// seek greets the nodes that should hold the directory. If none of them answers the directory may
+// have moved, and any other member may know where to.
+func (a *agent) seek(now machine.Instant) {
+	known := a.known()
+	if !a.seeking.due(now, beat(len(known))/2) {
+		return
+	}
+	for _, name := range a.seats() {
+		to, _ := a.Resolve(name)
+		a.hello(to)
+	}
+	if now.Sub(max(a.hintedAt, a.heard, a.started)) > 2*silence(len(known)) {
+		a.hello(a.peer(known[a.m.Random()%uint64(len(known))].Peer))
+		a.hello(a.peer(a.founders.Members[a.m.Random()%uint64(len(a.founders.Members))].Peer))
+	}
+}
+
+func (a *agent) hello(to machine.Peer) {
+	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.chart.Version, Instant: int64(a.m.Now())}
+	a.send(to, &directorypb.Message{Body: &directorypb.Message_Hello{Hello: hello}})
+}
+
+func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
+	if from.Peer == a.leader && h.Leader != from.Address {
+		a.heard = 0 // The steward has resigned or restarted.
+	}
+	switch {
+	case h.Leader == from.Address:
+		a.hello(from.Peer)
+	case h.Leader != "" && (h.Leader != a.leader.Address || !a.connected()):
+		if a.chasing.due(a.m.Now(), tick) { // Stale hints may point at each other.
+			a.hello(a.peer(h.Leader))
+		}
+	case from.Name != a.name && slices.Contains(a.seats(), from.Name):
+		a.hintedAt = a.m.Now()
+	}
+}
+
+func (a *agent) update(from machine.Sender, u *directorypb.Update) {
+	fresh := u.Ticket == a.ticket
+	if fresh {
+		a.session, a.ticket, a.leader = a.ticket, a.random(), from.Peer
+	} else if u.Ticket != a.session || from.Peer != a.leader || u.Sequence <= a.sequence {
+		return
+	}
+	if a.steward != nil && from.Name != a.name {
+		return // A steward's feeds are its own. One of the two is about to resign.
+	}
+	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
+	credentials := a.near.chart.Credentials
+	if from.Name != a.name {
+		a.near.follow(u.Near)
+		a.far.follow(u.Far)
+	}
+	a.chartsChanged()
+	near, far := u.Editions.GetNear(), u.Editions.GetFar()
+	if near != 0 && near == a.near.edition {
+		a.trust(u.TrustUntil)
+		if near != a.obeyed {
+			a.place()
+		}
+	}
+	missed := from.Name != a.name && (near != 0 && near != a.near.edition || far != 0 && far != a.far.edition)
+	// The steward is waiting to acknowledge a change of credentials until this node reports that it has it.
+	if missed || fresh || !identical(credentials, a.near.chart.Credentials) {
+		a.takeStock()
+		a.report(a.editions())
+	}
+}
+
+// place tells the host of every placement that is sure. The host alone knows which of them are news to it.
+func (a *agent) place() {
+	a.obeyed = a.near.edition
+	unsure := false
+	for _, g := range a.near.chart.Groups {
+		unsure = unsure || g.Unsure && slices.Contains(g.Nodes, a.name)
+		nodes := g.Nodes
+		if replica.GroupID(g.Id) == replica.DirectoryGroup {
+			// A change of steward costs every node a new session, so whoever leads may stay.
+			nodes = withFirst(nodes, holders(g)[0])
+		}
+		if !g.Unsure {
+			a.host.Place(replica.GroupID(g.Id), nodes)
+		}
+	}
+	a.knowsPlace.Store(!unsure)
+}
+
+// takeStock brings the holdings up to date, and reports whether they changed.
+func (a *agent) takeStock() bool {
+	copies := a.host.Copies()
+	var missed, checked []string
+	for _, c := range copies {
+		for _, name := range without(c.Voters, checked) {
+			checked = append(checked, name)
+			if name != a.name && !a.host.Up(name) {
+				missed = append(missed, name)
+			}
+		}
+	}
+	old := a.holdings
+	if old != nil && slices.Equal(missed, old.Missed) && slices.EqualFunc(copies, old.Copies, sameCopy) {
+		return false
+	}
+	self := a.config
+	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed}
+	for _, c := range copies {
+		a.holdings.Copies = append(a.holdings.Copies, &directorypb.Copy{
+			Group: uint32(c.ID), Ready: c.Status.Ready && !c.Behind, Leading: c.Status.Leading, Settled: c.Settled,
+			RaftTerm: c.Status.RaftTerm, Voters: slices.Clone(c.Voters),
+		})
+	}
+	return true
+}
+
+func sameCopy(a replica.CopyReport, b *directorypb.Copy) bool {
+	return uint32(a.ID) == b.Group && (a.Status.Ready && !a.Behind) == b.Ready && a.Status.Leading == b.Leading &&
+		a.Settled == b.Settled && a.Status.RaftTerm == b.RaftTerm && slices.Equal(a.Voters, b.Voters)
+}
+
+func (a *agent) report(editions *directorypb.Editions) {
+	now, p := a.m.Now(), a.host.Pressure()
+	a.beating.next = now.Add(beat(len(a.known())) - tick/2)
+	r := &directorypb.Report{
+		Ticket: a.session, Editions: editions, Version: a.near.chart.Version, Instant: int64(now),
+		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
+	}
+	if a.confirmed != a.holdings.Revision {
+		r.Holdings = a.holdings
+	}
+	a.send(a.leader, &directorypb.Message{Body: &directorypb.Message_Report{Report: r}})
+}

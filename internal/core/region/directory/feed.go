@@ -1,0 +1,63 @@
+package directory
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+)
+
+// feedHistory is how many deltas a feed keeps. A reader who is further behind gets the whole chart.
+const feedHistory = 32
+
+// feed is a published chart with its latest changes. Every node keeps the changes, so that when it
+// becomes the steward it goes on from the edition that the others have and sends nobody a whole chart.
+type feed struct {
+	chart   *chart
+	edition uint64 // zero only if the chart is empty
+	history []*directorypb.Delta
+}
+
+// publish makes next the current chart under a new edition, and reports whether it differs.
+func (f *feed) publish(next *chart, edition uint64) bool {
+	change, ok := difference(f.chart, next)
+	switch {
+	case !ok:
+		f.history = nil
+	case isEmpty(change) && next.Version == f.chart.Version:
+		return false
+	default:
+		f.remember(&directorypb.Delta{From: f.edition, To: edition, Change: change})
+	}
+	f.chart, f.edition = next, edition
+	return true
+}
+
+// since returns the deltas that bring a reader from an edition to the current one.
+func (f *feed) since(edition uint64) []*directorypb.Delta {
+	if edition == f.edition || f.edition == 0 {
+		return nil
+	}
+	if at := slices.IndexFunc(f.history, func(d *directorypb.Delta) bool { return d.From == edition }); at >= 0 {
+		return f.history[at:]
+	}
+	return []*directorypb.Delta{{To: f.edition, Change: f.chart}}
+}
+
+// follow applies those of the deltas that fit.
+func (f *feed) follow(deltas []*directorypb.Delta) {
+	for _, d := range deltas {
+		switch d.From {
+		case 0:
+			f.chart, f.edition, f.history = amended(&chart{}, d.Change), d.To, nil
+		case f.edition:
+			f.chart, f.edition = amended(f.chart, d.Change), d.To
+			f.remember(d)
+		}
+	}
+}
+
+func (f *feed) remember(d *directorypb.Delta) {
+	if d.From != 0 {
+		f.history = append(f.history[max(0, len(f.history)+1-feedHistory):], d)
+	}
+}

@@ -1,0 +1,59 @@
+package directory
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// receive hands a message from this region to the steward, the agent or the convener.
+func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
+	switch m := m.Body.(type) {
+	case *directorypb.Message_Hello:
+		if s.steward != nil {
+			s.steward.hello(from, m.Hello)
+			return
+		}
+		s.convener.overhear(from, m.Hello.Version)
+		s.hint(from.Peer)
+	case *directorypb.Message_Report:
+		if s.steward == nil || !s.steward.report(from, m.Report) {
+			s.hint(from.Peer)
+		}
+	case *directorypb.Message_Hint:
+		s.agent.hinted(from, m.Hint)
+	case *directorypb.Message_Update:
+		s.agent.update(from, m.Update)
+	case *directorypb.Message_Ask:
+		s.convener.tell(from, m.Ask)
+	case *directorypb.Message_Tell:
+		if s.steward != nil {
+			s.steward.recall(m.Tell.Chart)
+			return
+		}
+		s.convener.told(from, m.Tell)
+	}
+}
+
+func (s *Service) hint(to machine.Peer) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
+}
+
+func (s *Service) ask(to machine.Peer, forChart bool) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Chart: forChart}}})
+}
+
+// liveLeader returns the leader's address if there is fresh evidence of one.
+func (s *Service) liveLeader() string {
+	leader, _ := s.Leader()
+	if s.steward == nil && (leader == s.m.Self().Peer || s.status.Leader == "" && !s.agent.connected()) {
+		return ""
+	}
+	return leader.Address
+}
+
+func (s *Service) send(to machine.Peer, m *directorypb.Message) {
+	if to.Address != "" {
+		s.m.Send(to, machine.TopicDirectory, codec.Encode(m))
+	}
+}

@@ -1,0 +1,172 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/placement"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// How many copies a node may be receiving, or a leader sending, when another move is begun.
+const (
+	repairPace    = 4
+	rebalancePace = 1
+)
+
+// handoverPace is how many leaderships one amendment moves.
+const handoverPace = 16
+
+// calm is how long the members must stay the same before rebalancing begins, so that nodes added
+// together are planned for together.
+const calm = 2 * time.Second
+
+// goal is where the groups should end up. It is made anew only when what it was made from changes.
+type goal struct {
+	nodes  []placement.Node
+	groups [][]string // in the chart's order
+	since  machine.Instant
+}
+
+func (st *steward) aim() {
+	c, g := st.chart(), &st.goal
+	var nodes []placement.Node
+	for _, m := range c.Members {
+		if eligible(m) {
+			nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
+		}
+	}
+	if slices.Equal(nodes, g.nodes) {
+		return
+	}
+	*g = goal{nodes: nodes, since: st.m.Now()}
+	var groups [][]string
+	for _, present := range c.Groups {
+		groups = append(groups, present.Nodes)
+	}
+	// With too few nodes to go to, a copy that is away is still worth more than none.
+	if last := len(groups) - 1; len(nodes) >= min(placement.Copies, len(c.Members)) {
+		g.groups = append(placement.Arrange(nodes, groups[:last]), placement.Mend(nodes, groups[last]))
+	}
+}
+
+// move takes each group that is ready for it one step toward the goal, repairs first.
+func (st *steward) move() *chart {
+	c, change := st.chart(), &chart{}
+	st.aim()
+	busy := st.transfers()
+	rested := st.m.Now().Sub(st.goal.since) >= calm
+	handovers := 0
+	for _, repairing := range []bool{true, false} {
+		for i, target := range st.goal.groups {
+			g := c.Groups[i]
+			if g.Unsure || slices.Equal(g.Nodes, target) || st.damaged(g) != repairing || !repairing && !rested {
+				continue
+			}
+			var nodes []string
+			if !sameNames(g.Nodes, target) {
+				nodes = st.step(g, target, repairing, busy)
+			} else if i < st.config.Shards && g.Nodes[0] != target[0] && handovers < handoverPace {
+				nodes, handovers = target, handovers+1
+			}
+			if nodes != nil {
+				change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: nodes})
+			}
+		}
+	}
+	return change
+}
+
+// lost reports whether a node is down and not expected back.
+func (st *steward) lost(name string) bool {
+	return !st.up(name) && !eligible(findMember(st.chart(), name))
+}
+
+// damaged reports whether a group has fewer copies than it should, and will not get them by waiting.
+func (st *steward) damaged(g *group) bool {
+	return len(g.Nodes) < min(placement.Copies, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.lost)
+}
+
+// transfers counts, for each node, the copies that it is receiving or sending.
+func (st *steward) transfers() map[string]int {
+	busy := map[string]int{}
+	for _, g := range st.chart().Groups {
+		if s := st.sighting(g.Id); s.copy.GetLeading() {
+			for _, name := range without(g.Nodes, s.copy.Voters) {
+				if st.up(name) {
+					busy[name]++
+					busy[s.node]++
+				}
+			}
+		}
+	}
+	return busy
+}
+
+// step returns the group's nodes with one exchanged, added or dropped, or nil if it must wait.
+func (st *steward) step(g *group, target []string, repairing bool, busy map[string]int) []string {
+	s := st.sighting(g.Id)
+	if !s.copy.GetLeading() {
+		return nil
+	}
+	leaving := st.leaver(g, target)
+	staying := without(g.Nodes, leaving)
+	// A group with a lost voter never settles. There it is enough that the others who stay are voters.
+	unready := func(name string) bool {
+		return !st.lost(name) && !(st.up(name) && slices.Contains(s.copy.Voters, name))
+	}
+	if slices.ContainsFunc(staying, unready) || !repairing && !(s.copy.Settled && sameNames(s.copy.Voters, g.Nodes)) {
+		return nil
+	}
+	if len(staying) >= len(target) {
+		return staying
+	}
+	pace := rebalancePace
+	if repairing {
+		pace = repairPace
+	}
+	coming := st.newcomer(staying, target, repairing, func(name string) bool { return busy[name] < pace })
+	if coming == "" || busy[s.node] >= pace {
+		return nil
+	}
+	busy[coming]++
+	busy[s.node]++
+	if slices.Contains(staying, target[0]) {
+		staying = withFirst(staying, target[0])
+	}
+	return append(staying, coming)
+}
+
+// leaver returns the node, if any, that should leave the group next: one that is lost, then one that
+// is being drained, and the leader last.
+func (st *steward) leaver(g *group, target []string) []string {
+	if len(g.Nodes) < len(target) {
+		return nil
+	}
+	surplus := without(g.Nodes, target)
+	draining := func(name string) bool { return !eligible(findMember(st.chart(), name)) }
+	for _, first := range []func(string) bool{st.lost, draining} {
+		if at := slices.IndexFunc(surplus, first); at >= 0 {
+			return surplus[at : at+1]
+		}
+	}
+	return surplus[len(surplus)-1:]
+}
+
+// newcomer returns a node of the target that can take a copy now, or "". So that the group is no
+// less spread while it moves, it is of a zone that those who stay lack, if the target has such a node.
+func (st *steward) newcomer(staying, target []string, repairing bool, free func(string) bool) string {
+	zone := func(name string) string { return findMember(st.chart(), name).GetZone() }
+	candidates := without(target, staying)
+	if apart := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+		return slices.ContainsFunc(staying, func(other string) bool { return zone(other) == zone(name) })
+	}); len(apart) > 0 {
+		candidates = apart
+	}
+	for _, name := range candidates {
+		if c := st.reporting(name); c != nil && free(name) && !c.report.DiskFull && (repairing || !c.report.Strained) {
+			return name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,374 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+)
+
+func (r *region) layout() (layout [][]string) {
+	for _, g := range r.leader().near.chart.Groups[:r.config.Shards] {
+		layout = append(layout, g.Nodes)
+	}
+	return layout
+}
+
+func (r *region) expectLayout(want [][]string) {
+	r.t.Helper()
+	if got := r.layout(); !slices.EqualFunc(got, want, sameNames) {
+		r.t.Errorf("the shards are on\n%v, not\n%v", got, want)
+	}
+}
+
+// seated returns the nodes that hold the directory.
+func (r *region) seated() []*node { return r.named(r.leader().seats()...) }
+
+// forget lets the shards that lived on these nodes alone form again, as they must.
+func (r *region) forget(nodes []*node) {
+	for id, names := range r.layout() {
+		if !slices.ContainsFunc(r.named(names...), func(n *node) bool { return !slices.Contains(nodes, n) }) {
+			delete(r.formed, replica.GroupID(id))
+		}
+	}
+}
+
+func TestARegionRestartsWithoutItsFounders(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	added := r.grow("...")
+	r.retire(r.nodes[:3]...)
+	restart := r.leader().Restart()
+	r.world.Run(2 * keepGap)
+	r.kill(added...)
+	r.wipe(added[1])
+	r.start(added...)
+	r.settle()
+	if now := r.leader().Restart(); !now.Whole || now == restart {
+		t.Errorf("the restart is %v, and was %v", now, restart)
+	}
+}
+
+func TestAWipedRegionFormsAgain(t *testing.T) {
+	r := settledRegion(t, "....", 8)
+	before := r.layout()
+	r.forget(r.nodes)
+	r.wipe(r.nodes...)
+	r.start(r.nodes...)
+	r.settle()
+	r.expectLayout(before)
+}
+
+func TestALostDirectoryIsRebuiltFromTheNodes(t *testing.T) {
+	for name, keepFounders := range map[string]bool{"on founders": true, "on later nodes": false} {
+		t.Run(name, func(t *testing.T) {
+			r := settledRegion(t, "...", 12)
+			r.grow("......")
+			r.settle()
+			if !keepFounders {
+				r.retire(r.nodes[:3]...)
+			}
+			r.must(put("app", "secret"))
+			before, seated := r.layout(), r.seated()
+			r.forget(seated)
+			r.wipe(seated...)
+			r.start(seated...)
+			r.settle()
+			r.expectLayout(before)
+			r.expectCredential("secret", "app")
+		})
+	}
+}
+
+func TestADirectoryFromOldDisksDoesNotReviveOldPlacements(t *testing.T) {
+	r := settledRegion(t, "...", 12)
+	r.must(put("app", "secret"))
+	r.world.Run(2 * keepGap)
+	founders := slices.Clone(r.nodes)
+	var old []*memfs.FS
+	for _, n := range founders {
+		old = append(old, n.crashed())
+	}
+	r.grow("...")
+	r.settle()
+	r.must(revoke("app"))
+	before := r.layout()
+	r.kill(founders...)
+	for i, n := range founders {
+		n.disk = old[i]
+	}
+	r.start(founders...)
+	r.settle()
+	r.expectLayout(before)
+	r.expectCredential("secret", "")
+}
+
+func TestWipedFoundersDoNotFormASecondDirectory(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	founders := slices.Clone(r.nodes)
+	r.grow("...")
+	for _, n := range founders {
+		r.must(change("drain", n.name))
+	}
+	r.settle()
+	restart := r.leader().Restart()
+	r.wipe(founders...)
+	r.start(founders...)
+	r.world.Run(time.Minute)
+	r.settle()
+	if r.leader().Restart() != restart {
+		t.Error("the directory formed again")
+	}
+}
+
+func TestShardsOnSilentNodesAreNotFormedAgain(t *testing.T) {
+	r := settledRegion(t, "...", 12)
+	founders := slices.Clone(r.nodes)
+	added := r.grow("...")
+	r.settle()
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.start(founders...)
+	r.world.Run(3 * r.config.ReplaceAfter)
+	for _, n := range founders {
+		if got := len(n.host.Copies()); got != 6+1 || !n.host.Ready() {
+			t.Errorf("%s has %v", n.name, n.host.Copies())
+		}
+	}
+	r.start(added...)
+	r.awaitState(added[2], "up")
+	r.settle()
+}
+
+func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
+	r := settledRegion(t, "......", 12)
+	paused := r.leader()
+	var swapped error
+	paused.Swap("note", 0, []byte("late"), func(err error) { swapped = err })
+	r.world.Blocked = func(from, to machine.Peer) bool { return from == paused.peer }
+	paused.machine.Pause()
+	r.world.Run(3 * r.config.ReplaceAfter)
+
+	// A node that knows nothing can reach only the old steward, which still thinks that it leads.
+	blank := r.nodes[5]
+	r.world.Blocked = func(from, to machine.Peer) bool {
+		return (from == paused.peer || from == blank.peer) != (to == paused.peer || to == blank.peer)
+	}
+	r.wipe(blank)
+	r.start(blank)
+	blank.agent.hello(paused.peer)
+	r.world.Run(10 * time.Millisecond)
+	paused.machine.Resume()
+	r.world.Run(10 * time.Second)
+	if len(blank.host.Copies()) != 0 || !errors.Is(swapped, ErrUnknown) {
+		t.Errorf("the blank node has %v; the swap ended with %v", blank.host.Copies(), swapped)
+	}
+	r.world.Blocked = nil
+	r.awaitState(paused, "up")
+	r.settle()
+}
+func TestAForgottenMoveDoesNotFormTheShardAgain(t *testing.T) {
+	r := settledRegion(t, ".........", 6)
+	seated, source, destination := r.nodes[:3], r.nodes[3:6], r.nodes[6:]
+	order := func(what string, nodes []*node) {
+		for _, n := range nodes {
+			r.must(change(what, n.name))
+		}
+	}
+	order("drain", destination)
+	r.settle()
+	old := []*memfs.FS{seated[0].crashed(), seated[1].crashed(), seated[2].crashed()}
+	order("add", destination)
+	order("drain", source)
+	r.settle()
+
+	// All that is up now believes the shards to be on nodes that are up, and empty.
+	r.kill(r.nodes...)
+	r.wipe(source...)
+	for i, n := range seated {
+		n.disk = old[i]
+	}
+	r.start(r.nodes[:6]...)
+	r.world.Run(3 * r.config.ReplaceAfter)
+	r.start(destination...)
+	r.awaitState(destination[2], "up")
+	r.settle()
+}
+
+func TestAChartFromDiskPlacesNothing(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	cell := r.nodes[3:]
+	for _, n := range cell {
+		if err := n.disk.RemoveAll("data/copies"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.start(cell...)
+	r.world.Run(time.Minute)
+	if n := cell[0]; n.Near() == nil || len(n.host.Copies()) != 0 {
+		t.Errorf("it has the atlas %v and the copies %v", n.Near(), n.host.Copies())
+	}
+}
+
+func TestPowerFailsWhileTheRegionForms(t *testing.T) {
+	for after := silence(3); after < silence(3)+time.Second; after += 7 * time.Millisecond {
+		r := newRegion(t, newWorld(uint64(after)), machine.East, "...", 1)
+		r.world.Run(after)
+		r.kill(r.nodes...)
+		clear(r.formed)
+		r.start(r.nodes...)
+		r.settle()
+		r.kill(r.nodes...)
+	}
+}
+
+func TestRemovedFoundersDoNotFoundTheRegionAgain(t *testing.T) {
+	r := settledRegion(t, "...", 6)
+	founders := slices.Clone(r.nodes)
+	r.grow("...")
+	r.retire(founders...)
+	r.wipe(founders...)
+	r.start(founders...)
+	r.world.Run(time.Minute)
+	r.settle()
+	r.awaitState(founders[0], "waiting")
+}
+
+func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
+	r := settledRegion(t, "......", 6)
+	last, wiped := r.nodes[3], r.nodes[4]
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.wipe(wiped)
+	r.start(r.nodes[:5]...)
+	r.world.Run(time.Minute)
+	if copies := wiped.host.Copies(); len(copies) != 0 {
+		t.Fatalf("a lone copy was given the companions %v", copies)
+	}
+	for _, n := range r.running() {
+		n.host.VouchDisks()
+	}
+	r.await(10*time.Second, "the last copies go on", func() error {
+		unled := slices.ContainsFunc(last.host.Copies(), func(c replica.CopyReport) bool { return c.Status.Leader == "" })
+		return unless(len(last.host.Copies()) > 0 && !unled, "%s has %v", last.name, last.host.Copies())
+	})
+}
+
+// newUnsureRegion returns a region whose steward has greeted an empty node, and is not yet sure
+// enough of the placement to give it a copy.
+func newUnsureRegion(t *testing.T) (r *region, steward, third *node) {
+	r = settledRegion(t, ".....", 2)
+	r.world.Run(2 * keepGap)
+	r.kill(r.nodes...)
+	r.start(r.nodes...)
+	steward = r.leader()
+	others := slices.DeleteFunc(r.named(steward.seats()...), func(n *node) bool { return n == steward })
+	empty := others[0]
+	r.wipe(empty)
+	r.start(empty)
+	r.world.RunUntil(time.Second, empty.agent.informed)
+	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	}
+	return r, steward, others[1]
+}
+
+func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
+	r, steward, _ := newUnsureRegion(t)
+	r.kill(steward)
+	r.world.Run(10 * time.Second)
+	for _, n := range r.running() {
+		n.host.VouchDisks()
+	}
+	r.leader()
+}
+
+// The empty node is up, so the steward does not resign. But it can commit nothing, and so greet nobody.
+func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
+	r, _, third := newUnsureRegion(t)
+	r.wipe(third)
+	r.start(third)
+	r.settle()
+}
+
+// newMovedRegion returns one whose directory has moved from its second and third nodes to two new ones, and
+// the second's disk from before. That is a relic, which still counts the first as a voter.
+func newMovedRegion(t *testing.T) (r *region, added []*node, old *memfs.FS) {
+	r = settledRegion(t, "...", 2)
+	r.world.Run(2 * keepGap)
+	old = r.nodes[1].crashed()
+	added = r.grow("..")
+	for _, n := range r.nodes[1:3] {
+		r.must(change("drain", n.name))
+	}
+	r.settle()
+	r.world.Run(2 * keepGap)
+	return r, added, old
+}
+
+func TestAWipedNodeThatIsCutOffWithARelicDoesNotJoinIt(t *testing.T) {
+	r, added, old := newMovedRegion(t)
+	empty, relic := r.nodes[0], r.nodes[1]
+	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
+	r.world.Blocked = func(from, to machine.Peer) bool { return isAdded(from) != isAdded(to) }
+	r.wipe(empty, relic)
+	relic.disk = old
+	r.start(empty, relic)
+	if r.world.RunUntil(20*time.Second, func() bool { return relic.steward != nil || empty.steward != nil }) {
+		t.Fatal("the relic has become a second directory")
+	}
+	r.world.Blocked = nil
+	r.settle()
+}
+
+func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
+	r, added, old := newMovedRegion(t)
+	empty, relic := r.nodes[0], r.nodes[1]
+	r.kill(r.nodes...)
+	r.start(empty, r.nodes[2], added[0], added[1])
+	r.await(time.Minute, "a newcomer leads", func() error {
+		if r.findLeader() == empty {
+			r.kill(empty, added[0], added[1])
+			r.start(added...)
+			r.start(empty)
+		}
+		return unless(r.findLeader() != nil, "none")
+	})
+	r.wipe(empty)
+	r.start(empty)
+	r.world.RunUntil(time.Second, empty.agent.informed)
+	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	}
+
+	// The relic hears nothing of the new directory, and its answer comes before the steward's.
+	steward := r.findLeader()
+	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
+	apart := func(from, to machine.Peer) bool {
+		return isAdded(from) && to == relic.peer || isAdded(to) && from == relic.peer
+	}
+	r.world.Blocked = func(from, to machine.Peer) bool { return apart(from, to) || from == empty.peer && to == steward.peer }
+	relic.disk = old
+	r.start(relic)
+	r.world.Run(14 * tick)
+	r.world.Blocked = apart
+	if r.world.RunUntil(10*time.Second, func() bool { return relic.steward != nil }) {
+		t.Fatal("the relic leads a second directory")
+	}
+	r.world.Blocked = nil
+	r.settle()
+}
+
+// A node that finds no steward creates a replica of the directory if its chart names it for one. The directory may
+// then take that move back, and so come to the very placement that the node was told before.
+func TestANodeGivesUpAReplicaOfTheDirectoryThatItCreatedInVain(t *testing.T) {
+	r := settledRegion(t, "....", 2)
+	seats, outsider := r.leader().seats(), r.nodes[3]
+	outsider.convener.place([]string{seats[0], seats[1], outsider.name})
+	r.settle()
+}

@@ -1,0 +1,205 @@
+package directory
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/region/placement"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// DefaultReplaceAfter outlasts a reboot.
+const DefaultReplaceAfter = 5 * time.Minute
+
+// Config is a node's part in its region.
+type Config struct {
+	Shards int
+	// Founders are the region's first nodes, each as "name=peer address". Every node has the same
+	// list. The region forms once all of them are up; later nodes wait to be added.
+	Founders []string
+	// Far has some peer addresses of the other region.
+	Far []string
+	// Zone is what this node shares its failures with, if anything.
+	Zone string
+	// GRPC and HTTP are where clients reach this node.
+	GRPC, HTTP string
+	// ReplaceAfter is how long a node may be silent before its copies are rebuilt elsewhere.
+	ReplaceAfter time.Duration
+	// FS and Dir are where the node keeps its last charts.
+	FS  vfs.FS
+	Dir string
+}
+
+// Why a change to the directory was not made, or is not known to have been.
+var (
+	ErrNotLeader = errors.New("this node does not lead the directory")
+	ErrBusy      = errors.New("the directory has too many changes waiting")
+	ErrConflict  = errors.New("the document has another version")
+	ErrUnknown   = errors.New("the directory lost its leader, and may or may not make the change")
+)
+
+// Service is the directory as one node has it. Its methods run on the loop unless they say otherwise.
+type Service struct {
+	m          machine.Machine
+	config     Config
+	name       string
+	founders   *chart // only members
+	firstSeats []string
+	host       *replica.Host
+	started    machine.Instant
+
+	near, far  feed
+	view       atomic.Pointer[view]
+	knowsPlace atomic.Bool
+	pulledAt   machine.Instant // by the other region
+	saved      chartFile
+	agent      agent
+	convener   convener
+	state      *state // nil without a copy
+	status     replica.Status
+	steward    *steward // nil unless leading
+
+	// See trust.go. The first two are Instants.
+	trustedUntil, ranAt atomic.Int64
+	// voidUntil is the latest end of any grant that was asked for before this node last froze.
+	voidUntil machine.Instant
+	alone     func() bool
+}
+
+// New returns a service that knows what the node knew when it last ran. It does nothing until Start.
+func New(m machine.Machine, c Config) *Service {
+	if c.ReplaceAfter == 0 {
+		c.ReplaceAfter = DefaultReplaceAfter
+	}
+	s := &Service{m: m, config: c, name: m.Self().Name, founders: &chart{}, near: feed{chart: &chart{}}, far: feed{chart: &chart{}}}
+	for _, founder := range c.Founders {
+		name, address, _ := strings.Cut(founder, "=")
+		s.founders.Members = append(s.founders.Members, &member{Name: name, Peer: address})
+		s.firstSeats = append(s.firstSeats, name)
+	}
+	slices.SortFunc(s.founders.Members, byName)
+	slices.SortFunc(s.firstSeats, placement.Compare)
+	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
+	s.saved = chartFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, chartsFile)}
+	s.agent = agent{Service: s, ticket: s.random()}
+	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
+	s.alone = func() bool { return true }
+	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
+	saved := s.saved.load()
+	s.near.publish(amended(&chart{}, saved.Near), s.random())
+	s.far.publish(amended(&chart{}, saved.Far), s.random())
+	s.refreshView()
+	return s
+}
+
+// Start begins to take part in the region.
+func (s *Service) Start(host *replica.Host) {
+	s.host = host
+	machine.Receive(s.m, machine.TopicDirectory, s.receive)
+	machine.Receive(s.m, machine.TopicAtlas, s.receiveFar)
+	s.started = s.m.Now()
+	s.m.Soon(s.tick)
+	machine.Every(s.m, tick, s.tick)
+}
+
+func (s *Service) tick() {
+	s.noticeFreeze()
+	s.agent.tick()
+	s.convener.tick()
+	if s.steward != nil {
+		s.steward.tick()
+	}
+}
+
+// NewStateMachine returns the state machine of this node's copy of the directory's group.
+func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
+	s.state = &state{service: s, group: g}
+	s.state.reset()
+	return s.state
+}
+
+// Resolve returns where a node of this region is.
+func (s *Service) Resolve(node string) (machine.Peer, bool) {
+	m := findMember(s.near.chart, node)
+	// Until a steward speaks, the configuration is fresher than the chart from disk.
+	if founder := findMember(s.founders, node); founder != nil && (m == nil || !s.agent.informed()) {
+		m = founder
+	}
+	return s.peer(m.GetPeer()), m.GetPeer() != ""
+}
+
+// Leader returns the node that most likely leads the directory.
+func (s *Service) Leader() (machine.Peer, bool) {
+	switch {
+	case s.steward != nil:
+		return s.m.Self().Peer, true
+	case s.status.Leader != "":
+		return s.Resolve(s.status.Leader)
+	}
+	return s.agent.leader, s.agent.informed()
+}
+
+// Status returns that of this node's copy of the directory. It is zero if the node has none.
+func (s *Service) Status() replica.Status { return s.status }
+
+// Restart returns the last applied restart in which no voter stayed up, and the disks were not proved current.
+func (s *Service) Restart() replica.Restart {
+	if s.state == nil || s.state.counters.RestartNonce == 0 {
+		return replica.Restart{}
+	}
+	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true, Lossy: true}
+}
+
+// changed starts and stops the steward. One steward lasts for one Raft term at most.
+func (s *Service) changed(status replica.Status) {
+	old := s.steward
+	if old != nil && (!status.Leading || status.RaftTerm != s.status.RaftTerm) {
+		s.steward = nil
+		s.m.Soon(old.resign)
+	}
+	s.status = status
+	if status.Leading && s.steward == nil {
+		s.steward = newSteward(s)
+		s.m.Soon(s.steward.tick)
+	}
+}
+
+// known returns the members of the last chart, or else the founders.
+func (s *Service) known() []*member {
+	if len(s.near.chart.Members) > 0 {
+		return s.near.chart.Members
+	}
+	return s.founders.Members
+}
+
+// heardAll reports whether the process has run for long enough that any live node which counts on it
+// has called. That is the only way to learn of nodes that were added after its disk was last written.
+func (s *Service) heardAll() bool { return s.m.Now().Sub(s.started) > silence(len(s.known())) }
+
+// seats returns the nodes that hold the directory by the last chart, or else the first founders.
+func (s *Service) seats() []string {
+	if g := findGroup(s.near.chart, uint32(replica.DirectoryGroup)); g != nil {
+		return g.Nodes
+	}
+	return s.firstSeats
+}
+
+func (s *Service) peer(address string) machine.Peer {
+	return machine.Peer{Site: s.m.Self().Site, Address: address}
+}
+
+func (s *Service) farSite() machine.Site { return machine.Site(s.m.Self().Site.Region().Other()) }
+
+func (s *Service) editions() *directorypb.Editions {
+	return &directorypb.Editions{Near: s.near.edition, Far: s.far.edition}
+}
+
+// random returns a number that is not zero and will not be drawn again.
+func (s *Service) random() uint64 { return s.m.Random() | 1 }

@@ -1,0 +1,193 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/storage"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// After the group's prefix, a key's first byte says what it holds.
+const (
+	keyCredential = 'c' // then the name, a zero and the hash
+	keyDocument   = 'd' // then the name
+	keyGroup      = 'g' // then the id
+	keyMember     = 'm' // then the name
+	keyCounters   = 'n'
+	keyAudit      = 'z' // then the record's number. Last, because Load stops short of it.
+)
+
+func key(kind byte, rest []byte) []byte {
+	return append(append(replica.DirectoryGroup.Prefix(), kind), rest...)
+}
+
+// state is this node's copy of the directory. All but the audit trail is also held in memory.
+type state struct {
+	service *Service
+	group   *replica.Group
+
+	chart     *chart
+	documents map[string]*directorypb.Document
+	counters  *directorypb.Counters
+	// outcomes are those of the commands in the batch being applied.
+	outcomes []outcome
+	loaded   *state // between Load and Loaded
+}
+
+type outcome struct {
+	id  uint64
+	err error
+}
+
+func (s *state) reset() {
+	s.chart, s.documents, s.counters = &chart{}, map[string]*directorypb.Document{}, &directorypb.Counters{}
+}
+
+// Load implements replica.StateMachine, as do Loaded, Apply, Applied, Settle, Changed and Close.
+func (s *state) Load() error {
+	s.loaded = &state{}
+	s.loaded.reset()
+	prefix := replica.DirectoryGroup.Prefix()
+	var damage error
+	err := s.group.Store().Scan(prefix, key(keyAudit, nil), func(key, value []byte) bool {
+		damage = s.loaded.load(key[len(prefix):], value)
+		return damage == nil
+	})
+	return errors.Join(err, damage)
+}
+
+func (s *state) Loaded() {
+	s.chart, s.documents, s.counters, s.loaded = s.loaded.chart, s.loaded.documents, s.loaded.counters, nil
+	s.chart.Version = s.counters.ChartVersion
+}
+
+func (s *state) load(key, value []byte) error {
+	switch key[0] {
+	case keyCredential:
+		return grow(&s.chart.Credentials).UnmarshalVT(value)
+	case keyGroup:
+		return grow(&s.chart.Groups).UnmarshalVT(value)
+	case keyMember:
+		return grow(&s.chart.Members).UnmarshalVT(value)
+	case keyCounters:
+		return s.counters.UnmarshalVT(value)
+	case keyDocument:
+		d := &directorypb.Document{}
+		s.documents[string(key[1:])] = d
+		return d.UnmarshalVT(value)
+	}
+	return fmt.Errorf("directory: unknown key %q", key)
+}
+
+func grow[T any](list *[]*T) *T {
+	*list = append(*list, new(T))
+	return (*list)[len(*list)-1]
+}
+
+func (s *state) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
+	for e := range entries {
+		if e.Restart != nil {
+			s.restart(b, *e.Restart)
+			continue
+		}
+		c := &directorypb.Command{}
+		if err := c.UnmarshalVT(e.Data); err != nil {
+			return fmt.Errorf("directory: command: %w", err)
+		}
+		s.outcomes = append(s.outcomes, outcome{c.Id, s.execute(b, c)})
+	}
+	b.Set(key(keyCounters, nil), codec.Encode(s.counters))
+	return nil
+}
+
+func (s *state) execute(b storage.Batch, c *directorypb.Command) error {
+	if c.Swap != nil {
+		return s.swap(b, c.Swap)
+	}
+	if c.Amendment != nil {
+		s.amend(b, c.Amendment)
+	}
+	if c.Audit != nil {
+		s.record(b, c.Audit)
+	}
+	return nil
+}
+
+// restart doubts every placement, since the entries that changed them last may have been forgotten.
+func (s *state) restart(b storage.Batch, r replica.Restart) {
+	if r.Whole && r.Lossy {
+		s.counters.RestartNonce = r.Nonce
+	}
+	doubt := &chart{}
+	for _, g := range s.chart.Groups {
+		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
+	}
+	// The version stays, so that a node that knows of a later one can still tell.
+	doubt.Version = s.chart.Version
+	s.amend(b, doubt)
+}
+
+func (s *state) amend(b storage.Batch, change *chart) {
+	s.chart, s.counters.ChartVersion = amended(s.chart, change), change.Version
+	for _, m := range change.Members {
+		b.Set(key(keyMember, []byte(m.Name)), codec.Encode(m))
+	}
+	for _, name := range change.Removed {
+		b.Delete(key(keyMember, []byte(name)))
+	}
+	for _, g := range change.Groups {
+		b.Set(key(keyGroup, binary.BigEndian.AppendUint32(nil, g.Id)), codec.Encode(g))
+	}
+	for _, c := range change.Credentials {
+		b.Set(key(keyCredential, append([]byte(c.Name+"\x00"), c.SecretHash...)), codec.Encode(c))
+	}
+}
+
+func (s *state) swap(b storage.Batch, swap *directorypb.Swap) error {
+	if s.documents[swap.Name].GetVersion() != swap.Version {
+		return ErrConflict
+	}
+	k := key(keyDocument, []byte(swap.Name))
+	if swap.Value == nil {
+		delete(s.documents, swap.Name)
+		b.Delete(k)
+		return nil
+	}
+	s.counters.DocumentVersion++
+	s.documents[swap.Name] = &directorypb.Document{Version: s.counters.DocumentVersion, Value: swap.Value}
+	b.Set(k, codec.Encode(s.documents[swap.Name]))
+	return nil
+}
+
+func (s *state) record(b storage.Batch, r *pb.AuditRecord) {
+	s.counters.AuditRecords++
+	n := s.counters.AuditRecords
+	b.Set(auditKey(n), codec.Encode(r))
+	if n > auditRecords {
+		b.Delete(auditKey(n - auditRecords))
+	}
+}
+
+func (s *state) Settle(storage.Batch) error { return nil }
+
+func (s *state) Applied(b storage.Batch) {
+	b.Commit()
+	outcomes := s.outcomes
+	s.outcomes = nil
+	if st := s.service.steward; st != nil {
+		st.applied(outcomes)
+	}
+}
+
+func (s *state) Changed(status replica.Status) { s.service.changed(status) }
+
+func (s *state) Close() {
+	s.service.state = nil
+	s.service.changed(replica.Status{})
+}

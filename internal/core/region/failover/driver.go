@@ -1,0 +1,149 @@
+// Package failover carries out changes of ownership, from the directory's leader: moves, failbacks
+// and takeovers, and the reinstatement that ends a takeover.
+//
+// Nothing here is trusted with safety. Package lease decides who rules, and each shard judges an
+// order where it applies it. The driver only sees that what was begun is finished, and says how far
+// it has got.
+//
+// Invariants:
+//
+//   - An operation is in the directory before its caller hears of it or a shard acts on it, and every
+//     step can be repeated, so any later leader can finish it.
+//   - Every shard has passed a dry run before a move or failback is accepted: a refusal changes nothing.
+package failover
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// tickEvery paces surveys and retries.
+const tickEvery = 250 * time.Millisecond
+
+// Shards reaches the leaders of the region's shards. Every callback runs once, on the loop.
+type Shards interface {
+	// Survey returns each shard's status, or nil where no leader reported.
+	Survey(done func([]*pb.ShardStatus))
+	// Move has a shard carry out an order, once however often it is sent. done runs when the other
+	// region has it, with the number of tenants that it concerns.
+	Move(shard uint32, order ownership.Order, done func(tenants uint64, err *pb.Error))
+	// Do serves any request.
+	Do(actor string, r *pb.Request, reply func(*pb.Response))
+}
+
+// Driver runs on every node, and acts on the one that leads the directory.
+type Driver struct {
+	m         machine.Machine
+	region    pb.Region
+	directory *directory.Service
+	lease     *lease.Service
+	shards    Shards
+	// leading is nil unless this node leads the directory.
+	leading *leadership
+}
+
+// leadership is what a driver keeps in memory for one Raft term of the directory.
+type leadership struct {
+	*Driver
+	raftTerm uint64
+
+	// jobs has the operations that are running, or whose end is not yet saved.
+	jobs []*job
+	// serial is that of the latest operation.
+	serial uint64
+	// admitting counts the moves and failbacks that are in their dry run.
+	admitting int
+	sweeping  bool
+
+	watch
+}
+
+// New starts the driver. Call it on the loop.
+func New(m machine.Machine, d *directory.Service, l *lease.Service, s Shards) *Driver {
+	driver := &Driver{m: m, region: m.Self().Site.Region(), directory: d, lease: l, shards: s}
+	machine.Every(m, tickEvery, driver.tick)
+	return driver
+}
+
+// Do serves a move, failover, failback, vouch for the region, get_operation or list_operations, at
+// the directory's leader.
+func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
+	l := d.leadership()
+	if l == nil {
+		reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory is choosing a leader; try again in a moment").Response())
+		return
+	}
+	switch body := r.GetBody().(type) {
+	case *pb.Request_Move:
+		l.move(actor, body.Move, reply)
+	case *pb.Request_Failback:
+		l.failback(actor, body.Failback, reply)
+	case *pb.Request_Failover:
+		l.failover(actor, body.Failover, reply)
+	case *pb.Request_Vouch:
+		l.vouch(actor, body.Vouch, reply)
+	case *pb.Request_GetOperation:
+		reply(l.getOperation(body.GetOperation.GetId()))
+	case *pb.Request_ListOperations:
+		reply(l.listOperations())
+	default:
+		reply(pb.Errorf(pb.Code_CODE_INVALID, "the request is not about ownership").Response())
+	}
+}
+
+// leadership returns the current one, or nil.
+func (d *Driver) leadership() *leadership {
+	status := d.directory.Status()
+	if l := d.leading; l != nil && (!status.Leading || status.RaftTerm != l.raftTerm) {
+		d.leading = nil
+		for _, j := range l.jobs {
+			j.answer(func() *pb.Response { return leaderChanged().Response() })
+		}
+	}
+	if status.Leading && d.leading == nil && d.directory.Near() != nil {
+		d.leading = &leadership{Driver: d, raftTerm: status.RaftTerm}
+		d.leading.resume()
+	}
+	return d.leading
+}
+
+// over reports whether the leadership has ended. Callbacks ask before they act.
+func (l *leadership) over() bool { return l.leadership() != l }
+
+func (d *Driver) tick() {
+	l := d.leadership()
+	if l == nil {
+		return
+	}
+	l.watchTakeover()
+	for _, j := range l.jobs {
+		l.advance(j)
+	}
+	l.sweep()
+}
+
+func (l *leadership) vouch(actor string, r *pb.VouchRequest, reply func(*pb.Response)) {
+	if !r.GetAcceptRisk() {
+		reply(pb.Errorf(pb.Code_CODE_INVALID, "if %s has taken over, or these disks are old, two regions may write the same "+
+			"tenant until they meet; repeat with accept_risk", l.region.Other().Name()).Response())
+		return
+	}
+	l.lease.Vouch(func(err *pb.Error) {
+		if err != nil {
+			reply(err.Response())
+			return
+		}
+		l.directory.Audit(actor, "vouch", "for the region "+l.region.Name())
+		reply(&pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
+	})
+}
+
+func leaderChanged() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE,
+		"the directory changed leader meanwhile; look among the operations, or send the request again")
+}

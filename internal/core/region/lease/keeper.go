@@ -1,0 +1,236 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// keeper is the rules that a directory's leader follows, for one spell of leadership. It does no
+// I/O: the shell shows it the time, the charter and the answers, and it says what to ask, what to
+// answer and (in amend.go) which charter should come next.
+type keeper struct {
+	config Config
+	region pb.Region
+	share  *share
+	link   *link
+
+	charter *leasepb.Charter
+	// incarnation is the nonce of the directory's last whole restart on disks that were not proved current.
+	incarnation uint64
+
+	// began is when this leadership did. Since awake, no two beats were a Gap apart.
+	began, awake, lastBeat machine.Instant
+	// farHeard and witnessHeard are when the latest ask that each answered was made.
+	farHeard, witnessHeard machine.Instant
+	witness                *leasepb.WitnessAnswer
+	// founding says that this leader found the directory empty, and that the region has had no lease since.
+	founding bool
+
+	// outstanding is when the other region's leases will surely be over, as far as this region's own
+	// grants go and, once it rules, as far as the witness's go.
+	outstanding machine.Instant
+	// witnessOutstanding is the same for the witness's grants, as of its latest answer.
+	witnessOutstanding machine.Instant
+	// farLength is the length of lease that the other region last asked for.
+	farLength Length
+	// votedTerm is that of the latest takeover that this keeper proposed on a vote.
+	votedTerm uint64
+	// accused is when the current attempt was first put to the witness.
+	accused machine.Instant
+	// vouched is when the charter last took a vouch, or else when this leadership began.
+	vouched machine.Instant
+
+	doubting
+	wishes
+}
+
+// newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
+// followed it, so every lease that it gave counts from before now. Nobody knows how long those were.
+func newKeeper(c Config, v *view, now machine.Instant) *keeper {
+	return &keeper{
+		config: c, region: v.share.region, share: &v.share, link: &v.link,
+		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), farLength: Longest, vouched: now,
+	}
+}
+
+// firstCharter stands in for the document until there is one.
+func firstCharter() *leasepb.Charter {
+	return &leasepb.Charter{Reign: &leasepb.Reign{Term: 1}, Attempt: 1}
+}
+
+// observe shows the keeper the charter as the directory has applied it.
+func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation uint64) {
+	if c.GetReign().Outranks(k.charter.GetReign()) {
+		// The other region may have granted its own lease until just now, as the ruler or without a
+		// witness. Only a vote says otherwise.
+		if c.GetVoted() && k.votedTerm == c.GetReign().GetTerm() {
+			k.outstanding = max(k.outstanding, k.witnessOutstanding)
+		} else {
+			k.outstanding = now.Add(Longest.WaitOut())
+		}
+	}
+	if c.GetAttempt() != k.charter.GetAttempt() {
+		k.accused = 0
+	}
+	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
+	k.charter, k.incarnation = c, incarnation
+	k.share.learn(c.GetReign())
+	k.share.learnShardsTerm(c.GetShardsTerm())
+}
+
+// waiting reports whether the directory restarted as a whole on unproved disks, and may have forgotten anything.
+func (k *keeper) waiting() bool { return k.charter.GetIncarnation() != k.incarnation }
+
+// current reports whether the charter is confirmed, and nobody has told of a later reign.
+func (k *keeper) current() bool { return !k.waiting() && !k.share.reign.Outranks(k.charter.GetReign()) }
+
+func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
+
+// beat runs after a quorum read begun at asked. It extends the lease if the region may do so by itself,
+// and returns what to ask of the other region and of the witness.
+func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
+	if now.Sub(k.lastBeat) >= k.config.Length.Gap() {
+		k.awake = now // silence that fell while this process slept says nothing about the others
+	}
+	k.lastBeat = now
+	if k.share.present(now) {
+		k.share.extendPresence(asked, presenceLasts)
+	}
+	if k.grantsItself(now) {
+		k.share.extend(asked, k.config.Length.lasts())
+	}
+	ask := &leasepb.Ask{
+		Charter:    k.charter,
+		Waiting:    k.waiting(),
+		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= k.config.Length.Gap(),
+		Accusation: k.accusation(now),
+		Echo:       k.witness.GetStamp(),
+		Length:     int64(k.config.Length),
+	}
+	if ask.GetAccusation() != leasepb.Accusation_ACCUSATION_NONE && k.accused == 0 {
+		k.accused = now
+	}
+	return ask
+}
+
+func (k *keeper) grantsItself(now machine.Instant) bool {
+	switch {
+	case !k.current() || !k.share.present(now):
+		return false
+	case k.rules() && k.charter.GetVoted():
+		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
+	default:
+		// Either there is no witness, or the other region has been down and so cannot ask for its vote.
+		return k.config.Witness == "" || k.charter.GetAlone()
+	}
+}
+
+func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
+	switch {
+	case !k.current() || k.rules() || k.config.Witness == "":
+		return leasepb.Accusation_ACCUSATION_NONE
+	case k.order != nil && k.order.word != NoWord:
+		return leasepb.Accusation_ACCUSATION_CONFIRMED
+	case !k.share.present(now):
+		return leasepb.Accusation_ACCUSATION_NONE // the other region may be silent and yet rule, on an operator's word
+	case k.order != nil:
+		return leasepb.Accusation_ACCUSATION_ORDERED
+	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
+		return leasepb.Accusation_ACCUSATION_NONE
+	case k.farLength.Lost(now.Sub(max(k.awake, k.farHeard)), now.Sub(k.link.probed)):
+		return leasepb.Accusation_ACCUSATION_SILENT
+	default:
+		return leasepb.Accusation_ACCUSATION_NONE
+	}
+}
+
+// answer runs after a quorum read begun after the other region's ask arrived.
+func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAnswer {
+	theirs := ask.GetCharter().GetReign()
+	k.share.learn(theirs)
+	k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())
+	best := k.share.reign
+	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
+	// writes that were stranded since.
+	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
+	k.farLength, k.farConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
+	k.farReservation = k.farReservation.Max(ask.GetCharter().GetReservation())
+	if granted {
+		// A short lease does not end a longer one that the other region's last leader was given.
+		k.outstanding = max(k.outstanding, now.Add(k.farLength.WaitOut()))
+	}
+	return &leasepb.RegionAnswer{
+		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(),
+		Unsure:      now >= k.share.expires && !k.founding || k.charter.GetVouched(),
+		Reservation: k.charter.GetReservation(),
+	}
+}
+
+// hearRegion takes the other region's answer to an ask of this life.
+func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
+	k.share.learn(a.GetReign())
+	asked := machine.Instant(a.GetAsked().GetInstant())
+	if asked < k.began {
+		return
+	}
+	k.farHeard, k.farUnsure = max(k.farHeard, asked), k.farUnsure || a.GetUnsure()
+	k.farReservation = k.farReservation.Max(a.GetReservation())
+	if a.GetConcedes() {
+		k.share.extendPresence(asked, presenceLasts)
+	}
+	if a.GetGranted() {
+		k.share.extend(asked, k.config.Length.lasts())
+	}
+}
+
+// hearWitness takes the witness's answer to an ask of this life.
+func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
+	k.share.learn(a.GetReign())
+	asked := machine.Instant(a.GetAsked().GetInstant())
+	if asked < k.began || asked < k.witnessHeard {
+		return
+	}
+	k.witness, k.witnessHeard = a, asked
+	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
+	if a.GetGranted() && k.registered() {
+		k.share.extend(asked, k.config.Length.lasts())
+		k.share.extendPresence(asked, presenceLasts)
+	}
+}
+
+// registered reports whether the witness's latest answer came from the life that the charter names.
+func (k *keeper) registered() bool {
+	return k.witness != nil && k.witness.GetStamp().GetLife() == k.charter.GetWitness()
+}
+
+// hasVote reports whether the witness holds a vote for the current attempt. It does so for as long
+// as the charter names that attempt and that life, however old the answer is.
+func (k *keeper) hasVote() bool {
+	return k.registered() && k.witness.GetVoted() && k.witness.GetAttempt() == k.charter.GetAttempt()
+}
+
+// elected reports whether the vote came with a grant. A vote without one only records an operator's word: the other
+// region may hold a vote too, and be granting its own lease.
+func (k *keeper) elected() bool { return k.hasVote() && k.witness.GetGranted() }
+
+func (k *keeper) witnessUp(now machine.Instant) bool {
+	if k.witness == nil && now.Sub(k.began) < contactTimeout {
+		return k.share.bulletin.GetWitnessUp() // the last leader's, until there has been time to ask
+	}
+	return k.registered() && k.witness.GetActive() && now.Sub(k.witnessHeard) < contactTimeout
+}
+
+func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
+	return &leasepb.Bulletin{
+		Ripe:      k.current() && k.rules() && now >= k.outstanding,
+		Waiting:   k.waiting(),
+		Vouched:   !k.waiting() && k.charter.GetVouched(),
+		WitnessUp: k.witnessUp(now),
+		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < contactTimeout,
+		Absent:    !k.share.present(now),
+		LinkCut:   k.linkCut(now),
+	}
+}

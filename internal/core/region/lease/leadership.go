@@ -1,0 +1,194 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// charterName is the charter's name among the directory's documents.
+const charterName = "lease/charter"
+
+// barriers bounds the quorum reads in flight. What is over it is dropped, and asked again a beat later.
+const barriers = 16
+
+// leadership is the shell around a keeper. It lasts for one Raft term of the directory.
+type leadership struct {
+	s        *Service
+	keeper   *keeper
+	raftTerm uint64
+	// version is that of the keeper's charter.
+	version  uint64
+	swapping bool
+	reading  int
+
+	// farLeader is who last answered for the other region.
+	farLeader machine.Peer
+	// told is the news that the nodes were last nudged about.
+	told *leasepb.Share
+
+	requests
+}
+
+// leadership returns the current one, up to date with the directory, or nil.
+func (s *Service) leadership() *leadership {
+	status := s.directory.Status()
+	if l := s.leading; l != nil && (!status.Leading || status.RaftTerm != l.raftTerm) {
+		s.leading = nil
+		l.abandon()
+	}
+	if !status.Leading {
+		return nil
+	}
+	if s.leading == nil {
+		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
+	}
+	s.leading.refresh()
+	return s.leading
+}
+
+// refresh shows the keeper the charter, and takes its bulletin for this node.
+func (l *leadership) refresh() {
+	s, now := l.s, l.s.m.Now()
+	charter := l.keeper.charter
+	value, version := s.directory.Document(charterName)
+	if version == 0 {
+		charter = firstCharter()
+	} else if version != l.version {
+		charter = &leasepb.Charter{}
+		if err := charter.UnmarshalVT(value); err != nil {
+			s.m.Fail(fmt.Errorf("the directory's charter is damaged: %w", err))
+		}
+	}
+	l.version = version
+	l.keeper.observe(now, charter, s.directory.Restart().Nonce)
+	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
+}
+
+// afterBarrier runs f once a quorum read has shown that the keeper's charter is the latest.
+func (l *leadership) afterBarrier(f func()) {
+	if l.reading >= barriers {
+		return
+	}
+	l.reading++
+	l.s.directory.Barrier(func(err error) {
+		l.reading--
+		if err == nil && l.s.leadership() == l {
+			f()
+			l.advance()
+		}
+	})
+}
+
+// beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could
+// otherwise take grants from a life of the witness that has been replaced too.
+func (l *leadership) beat() {
+	s, asked := l.s, l.s.m.Now()
+	l.afterBarrier(func() {
+		now := s.m.Now()
+		ask := l.keeper.beat(asked, now)
+		ask.Stamp, ask.Backlog = s.stamp(asked), s.backlog.fresh(now)
+		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
+		for _, peer := range l.farTargets(now) {
+			s.send(peer, e)
+		}
+		if s.config.Witness != "" {
+			s.send(machine.Peer{Site: machine.Witness, Address: s.config.Witness}, e)
+		}
+	})
+	l.advance()
+}
+
+func (l *leadership) farTargets(now machine.Instant) []machine.Peer {
+	if l.keeper.farHeard != 0 && now.Sub(l.keeper.farHeard) < l.s.config.Length.overdue() {
+		return []machine.Peer{l.farLeader}
+	}
+	peers := directoryPeers(l.s.directory.Far())
+	if l.farLeader.Address != "" && !slices.Contains(peers, l.farLeader) {
+		peers = append(peers, l.farLeader)
+	}
+	return peers
+}
+
+// receive takes a message only from the site that may send its kind.
+func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
+	s, k := l.s, l.keeper
+	fromFar := from.Site.Region() == k.region.Other()
+	switch {
+	case fromFar && e.GetAsk() != nil:
+		l.farLeader = from.Peer
+		l.afterBarrier(func() {
+			answer := k.answer(s.m.Now(), e.GetAsk())
+			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
+		})
+	case fromFar && s.stamped(e.GetRegionAnswer().GetAsked()):
+		l.farLeader = from.Peer
+		k.hearRegion(e.GetRegionAnswer())
+	case from.Site == machine.Witness && s.stamped(e.GetWitnessAnswer().GetAsked()):
+		k.hearWitness(s.m.Now(), e.GetWitnessAnswer())
+	}
+	l.advance()
+}
+
+// advance does whatever the last event has made due.
+func (l *leadership) advance() {
+	if l.s.leadership() != l {
+		return
+	}
+	l.s.publish()
+	l.nudge()
+	if !l.swapping {
+		l.swap()
+	}
+	l.answerOrder()
+}
+
+// swap proposes the keeper's next amendment, if it has one.
+func (l *leadership) swap() {
+	s, proposed := l.s, l.s.m.Now()
+	l.dropStaleWords(proposed)
+	a := l.keeper.amend(proposed)
+	if a == nil {
+		return
+	}
+	l.swapping = true
+	s.directory.Swap(charterName, l.version, codec.Encode(a.charter), func(err error) {
+		l.swapping = false
+		if err != nil || s.leadership() != l {
+			return // the next beat starts again from whichever charter stands
+		}
+		if a.what != "" {
+			s.m.Log().Info(a.what, "term", a.charter.GetReign().GetTerm(), "attempt", a.charter.GetAttempt())
+		}
+		l.keeper.amended(a, proposed, s.m.Now())
+		l.beat()
+		if a.vouch {
+			l.answerVouches(nil)
+		}
+	})
+}
+
+// nudge has every node ask at once when there is news, instead of at its next turn.
+func (l *leadership) nudge() {
+	s, now := l.s, l.s.m.Now()
+	share, near := &s.view.share, s.directory.Near()
+	news := &leasepb.Share{Reign: share.reign, Bulletin: share.bulletin}
+	if now < share.expires {
+		news.Remaining = 1
+	}
+	if near == nil || proto.Equal(news, l.told) {
+		return
+	}
+	l.told = news
+	e := &leasepb.Envelope{Body: &leasepb.Envelope_Nudge{Nudge: s.stamp(now)}}
+	for _, member := range near.Members {
+		if member.Peer != s.m.Self().Peer {
+			s.send(member.Peer, e)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package lease
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// partners is how many far nodes a node tries at once when its partner is overdue.
+const partners = 3
+
+// link is a node's own view of the link. Each node probes one far node, so the view depends on no
+// leader, and its cost does not grow with the regions.
+type link struct {
+	partner machine.Peer
+	// probed is when the latest probe that got an answer was sent.
+	probed machine.Instant
+	// tried counts the nodes tried since, so that each round tries others. The first few may be the very ones that have stalled.
+	tried int
+}
+
+func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.probed) < linkTimeout }
+
+// targets returns whom the node of that rank in its region should probe.
+func (l *link) targets(now machine.Instant, rank int, far *directory.Atlas) []machine.Peer {
+	if l.probed != 0 && now.Sub(l.probed) < probeOverdue {
+		return []machine.Peer{l.partner}
+	}
+	if far == nil {
+		return nil
+	}
+	members := slices.DeleteFunc(slices.Clone(far.Members), func(m directory.Member) bool { return m.Down })
+	if len(members) < partners {
+		members = far.Members
+	}
+	var peers []machine.Peer
+	for i := range min(partners, len(members)) {
+		peers = append(peers, members[(rank+l.tried+i)%len(members)].Peer)
+	}
+	l.tried += len(peers)
+	return peers
+}
+
+func (l *link) answered(from machine.Peer, probed machine.Instant) {
+	if probed > l.probed {
+		l.partner, l.probed, l.tried = from, probed, 0
+	}
+}

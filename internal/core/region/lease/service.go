@@ -1,0 +1,236 @@
+// Package lease decides whether a region may acknowledge writes.
+//
+// A directory's leader asks the other region and the witness for the region's lease, and either may
+// grant it. Every node asks the leader for what is left. A lease always counts from when it was
+// asked for, so a late message or a paused process can only shorten it.
+//
+// Invariants, as long as clocks drift by at most 1% and no operator's word is false:
+//
+//   - Once any node of a ruler is Ripe, no node of the other region Holds an earlier term, ever again.
+//   - A region rules only on the witness's vote or an operator's word, and the witness grants nothing to
+//     one region while it holds a vote for the other.
+//   - A region that has been down writes again only on a grant from the other or from the witness, or on an operator's word.
+//   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
+//     one document, the charter.
+//   - Every message carries the sender's reign, and nothing is granted to one that is behind.
+//
+// The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Config is the same on every node of a region, but for Length.
+type Config struct {
+	// Length is that of the leases which this node asks for while it leads the directory. Zero means Default.
+	Length Length
+	// Witness is the witness's peer address, or "" for two sites.
+	Witness string
+	// ManualFailover leaves every takeover to an operator's order.
+	ManualFailover bool
+}
+
+// Service is one node's part in the right to write. It implements Holder.
+type Service struct {
+	m         machine.Machine
+	directory *directory.Service
+	config    Config
+
+	view view
+	// published is the copy of view that other goroutines read.
+	published atomic.Pointer[view]
+	// leading is nil unless this node leads the directory.
+	leading *leadership
+	backlog backlog
+	lapses  uint64
+}
+
+type view struct {
+	share share
+	link  link
+}
+
+// New starts the service. Call it on the loop.
+func New(m machine.Machine, d *directory.Service, c Config) *Service {
+	c.Length = cmp.Or(c.Length, Default)
+	s := &Service{m: m, directory: d, config: c}
+	s.view.share.region = m.Self().Site.Region()
+	s.publish()
+	machine.Receive(m, machine.TopicLease, s.receiveNear)
+	machine.Receive(m, machine.TopicGrant, s.receiveFar)
+	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then
+	machine.Every(m, c.Length.beat(), s.tick)
+	m.Soon(s.probe)
+	machine.Every(m, probeEvery, s.probe)
+	return s
+}
+
+// Holds implements Holder.
+func (s *Service) Holds(term uint64) bool {
+	// Load before reading the clock: a pause between the two must count against the lease.
+	v := s.published.Load()
+	return v.share.holds(s.m.Now(), term)
+}
+
+// Standing implements Holder.
+func (s *Service) Standing() Standing {
+	v := s.published.Load()
+	reign, bulletin := v.share.reign, v.share.bulletin
+	witness := "down"
+	if s.config.Witness == "" {
+		witness = "none"
+	} else if bulletin.GetWitnessUp() {
+		witness = "up"
+	}
+	return Standing{
+		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
+		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
+		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(), Skip: skipOf(reign, v.share.region),
+		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
+	}
+}
+
+// Lapses implements Holder.
+func (s *Service) Lapses() uint64 { return s.lapses }
+
+func (s *Service) publish() {
+	v, now := s.view, s.m.Now()
+	if was := s.published.Swap(&v); was != nil && was.share.expires != 0 && was.share.expires <= now && now < v.share.expires {
+		s.lapses++
+		s.m.Log().Warn("the lease had lapsed, and is renewed", "after", now.Sub(was.share.expires))
+	}
+}
+
+func (s *Service) tick() {
+	now := s.m.Now()
+	if l := s.leadership(); l != nil {
+		l.beat()
+	}
+	for _, peer := range s.shareSources(now) {
+		s.askShare(peer)
+	}
+}
+
+func (s *Service) probe() {
+	now := s.m.Now()
+	ping := &leasepb.Envelope{Body: &leasepb.Envelope_Ping{Ping: s.stamp(now)}}
+	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Far()) {
+		s.send(peer, ping)
+	}
+	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
+	if s.config.Witness != "" && s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers {
+		s.send(machine.Peer{Site: machine.Witness, Address: s.config.Witness}, ping)
+	}
+}
+
+// shareSources returns whom to ask for the lease now. While the leader is silent the directory's
+// other members may have more left than this node. So may they when this node has just come to lead,
+// and between two sites nothing else would start its lease.
+func (s *Service) shareSources(now machine.Instant) []machine.Peer {
+	share := &s.view.share
+	holding, age := now < share.expires, now.Sub(share.bulletinAsked)
+	every := s.config.Length.shareEvery(s.directory.Near())
+	if holding && age < every {
+		return nil
+	}
+	leader, known := s.directory.Leader()
+	if known && s.leading == nil && age < every+s.config.Length.overdue() {
+		return []machine.Peer{leader}
+	}
+	peers := directoryPeers(s.directory.Near())
+	if known && !slices.Contains(peers, leader) {
+		peers = append(peers, leader)
+	}
+	return slices.DeleteFunc(peers, func(p machine.Peer) bool { return p == s.m.Self().Peer })
+}
+
+func (s *Service) askShare(peer machine.Peer) {
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), Reign: s.view.share.reign, ShardsTerm: s.view.share.shardsTerm}
+	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
+}
+
+func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
+	share := &s.view.share
+	switch body := e.GetBody().(type) {
+	case *leasepb.Envelope_ShareAsk:
+		share.learn(body.ShareAsk.GetReign())
+		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
+		offer := share.offer(s.m.Now(), body.ShareAsk)
+		if s.leadership() != nil {
+			offer.Bulletin = share.bulletin
+		}
+		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
+	case *leasepb.Envelope_Share:
+		if s.stamped(body.Share.GetAsked()) {
+			share.accept(body.Share)
+		}
+	case *leasepb.Envelope_Nudge:
+		s.askShare(from.Peer)
+	}
+}
+
+func (s *Service) receiveFar(from machine.Sender, e *leasepb.Envelope) {
+	defer s.publish()
+	switch body := e.GetBody().(type) {
+	case *leasepb.Envelope_Ping:
+		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}})
+	case *leasepb.Envelope_Pong:
+		if from.Site != machine.Witness && s.stamped(body.Pong) {
+			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()))
+		}
+	default:
+		if l := s.leadership(); l != nil {
+			l.receive(from, e)
+		}
+	}
+}
+
+func (s *Service) send(to machine.Peer, e *leasepb.Envelope) {
+	topic := machine.TopicGrant
+	if to.Site == s.m.Self().Site {
+		topic = machine.TopicLease
+	}
+	s.m.Send(to, topic, codec.Encode(e))
+}
+
+func (s *Service) stamp(at machine.Instant) *leasepb.Stamp {
+	return &leasepb.Stamp{Life: s.m.Self().Life, Instant: int64(at)}
+}
+
+// stamped reports whether this process made the stamp. An earlier life's clock means nothing here.
+func (s *Service) stamped(stamp *leasepb.Stamp) bool {
+	return stamp.GetLife() == s.m.Self().Life && machine.Instant(stamp.GetInstant()) <= s.m.Now()
+}
+
+// rank returns this node's place among its region's members.
+func (s *Service) rank() int {
+	near := s.directory.Near()
+	if near == nil {
+		return 0
+	}
+	rank, _ := slices.BinarySearchFunc(near.Members, s.m.Self().Name, func(m directory.Member, name string) int {
+		return strings.Compare(m.Name, name)
+	})
+	return rank
+}
+
+func directoryPeers(a *directory.Atlas) []machine.Peer {
+	if a == nil {
+		return nil
+	}
+	peers := make([]machine.Peer, len(a.Directory))
+	for i, member := range a.Directory {
+		peers[i] = a.Members[member].Peer
+	}
+	return peers
+}

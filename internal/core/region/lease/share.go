@@ -1,0 +1,88 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// share is one node's part of its region's right to write. It is a value: the loop changes its own
+// and publishes copies.
+type share struct {
+	region pb.Region
+	// reign is the highest heard from anyone, so it may be ahead of the directory's charter.
+	reign *leasepb.Reign
+	// floor is the last term in which the region was deposed. It never falls.
+	floor   uint64
+	expires machine.Instant
+	// shardsTerm is the highest that any shard is known to have. It never falls either.
+	shardsTerm uint64
+	// presence is until when the region is known not to have been down. See presence.go.
+	presence machine.Instant
+	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
+	vouchedAt machine.Instant
+
+	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
+	bulletin      *leasepb.Bulletin
+	bulletinAsked machine.Instant
+}
+
+func (s *share) holds(now machine.Instant, term uint64) bool {
+	return now < s.expires && term >= s.floor
+}
+
+// learn adopts a higher reign. That may have begun before the latest doubt, which still counts.
+func (s *share) learn(r *leasepb.Reign) {
+	if !r.Outranks(s.reign) {
+		return
+	}
+	s.reign, s.floor = r.WithDoubts(s.reign.GetDoubts()), max(s.floor, r.Floor(s.region))
+	if r.Deposed() == s.region {
+		s.expires = 0
+	}
+	if s.bulletin.GetRipe() {
+		s.bulletin = s.bulletin.CloneVT()
+		s.bulletin.Ripe = false // it was said of another reign
+	}
+}
+
+func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, term) }
+
+// extend takes a lease that counts from asked.
+func (s *share) extend(asked machine.Instant, lasts time.Duration) {
+	if lasts > 0 && s.reign.Deposed() != s.region {
+		s.expires = max(s.expires, asked.Add(lasts))
+	}
+}
+
+// offer passes on what is left. Any node may, however stale: the other region waits out the whole
+// lease, wherever in this one it has got to.
+func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
+	offer := &leasepb.Share{
+		Asked: ask.GetStamp(), Reign: s.reign,
+		Remaining: int64(max(s.expires.Sub(now), 0)), Presence: int64(max(s.presence.Sub(now), 0)),
+	}
+	if s.vouchedAt != 0 {
+		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
+	}
+	return offer
+}
+
+// accept takes another node's offer, which answers an ask of this life.
+func (s *share) accept(offer *leasepb.Share) {
+	if s.reign.Outranks(offer.GetReign()) {
+		return
+	}
+	s.learn(offer.GetReign())
+	asked := machine.Instant(offer.GetAsked().GetInstant())
+	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
+	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), presenceLasts)))
+	if offer.VouchAge != nil {
+		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
+	}
+	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
+		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
+	}
+}

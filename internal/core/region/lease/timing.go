@@ -1,0 +1,113 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/directory"
+)
+
+// Length is how long a lease lasts, from when it was asked for. Every wait that depends on it is derived here.
+//
+// It is a setting of each node, and nodes need not agree. A directory's leader asks for leases of its own
+// length and says so in each ask. Whoever grants one notes when it will surely be over. Whoever cannot
+// know what was granted, such as a new leader or a new life of the witness, waits out the Longest.
+type Length time.Duration
+
+// The lengths that may be set. journal/decisions/the-length-of-a-lease.md has the measurements behind them.
+const (
+	// Shortest still outlasts one election in a directory.
+	Shortest = Length(2 * time.Second)
+	// Longest outlasts two failed ones. Safety rests on it, so it can never be raised on a running cluster.
+	Longest = Length(5 * time.Second)
+	// Default is the longest with which a dead region's tenants are writable within 4.5 s: see journal/decisions/a-quicker-takeover.md.
+	Default = Length(3250 * time.Millisecond)
+)
+
+// Check says why a length cannot be set, if it cannot.
+func (l Length) Check() error {
+	if l < Shortest || l > Longest {
+		return fmt.Errorf("%v is not from %v to %v", l, Shortest, Longest)
+	}
+	return nil
+}
+
+// Announced returns the length that an ask names. One that could not have been set counts as the longest.
+func Announced(nanoseconds int64) Length {
+	if l := Length(nanoseconds); l.Check() == nil {
+		return l
+	}
+	return Longest
+}
+
+func (l Length) String() string { return l.lasts().String() }
+
+func (l Length) lasts() time.Duration { return time.Duration(l) }
+
+// WaitOut is how long a grantor waits to be sure that a lease is over. Its clock may be 1% fast
+// and the holder's 1% slow, which takes a little over 2%. Safety rests on it.
+func (l Length) WaitOut() time.Duration { return stretch(l.lasts()) }
+
+// stretch lengthens what one clock has measured, so that it is no shorter on any other.
+func stretch(d time.Duration) time.Duration { return d + d/20 }
+
+// discount shortens what is left of a lease as it passes from a clock that may be 1% fast to one
+// that may be 1% slow. Safety rests on it too. All that follows decides only how soon things happen.
+func discount(remaining time.Duration) time.Duration { return remaining - remaining/50 }
+
+// Silence is how long both the accuser and the witness must have missed every node of a region before it is
+// taken over unasked. It exceeds WaitOut, so that region has stopped writing by then anyway.
+func (l Length) Silence() time.Duration { return l.lasts() + l.lasts()/5 }
+
+// Lost reports whether a region is to be taken over unasked, given how long ago its directory was heard, and how long ago
+// any of its nodes was. While some node still runs, the directory has probably only stalled, and gets as long as it
+// would with the longest lease. The accuser and the witness each apply this rule to what they have heard.
+func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
+	return min(directorySilent, nodesSilent) >= l.Silence() || directorySilent >= Longest.Silence()
+}
+
+// Steady is how long the witness must have heard an accuser without a break before it agrees unasked.
+// Otherwise it may itself have been away, and the accused has yet to be heard again.
+func (l Length) Steady() time.Duration { return l.Silence() / 2 }
+
+// Gap is how long without a message counts as a break in contact.
+func (l Length) Gap() time.Duration { return l.Silence() / 3 }
+
+// beat is how often a directory's leader asks for the lease.
+func (l Length) beat() time.Duration { return l.lasts() / 20 }
+
+// overdue is how long a sender waits for its usual peer before it tries others as well.
+func (l Length) overdue() time.Duration { return 2*l.beat() + l.beat()/2 }
+
+// shareEvery is how often a node with a lease renews it. The leader pays this for every node, so in
+// a large region it is every fourth beat and not every second, for a tenth of the lease less in hand.
+func (l Length) shareEvery(near *directory.Atlas) time.Duration {
+	const largeRegion = 128
+	if near != nil && len(near.Members) > largeRegion {
+		return 4*l.beat() - l.beat()/2
+	}
+	return 2*l.beat() - l.beat()/2
+}
+
+// These do not depend on the lease's length.
+const (
+	// WordLasts is how long an operator's word is acted on. One that has waited longer, in a frozen
+	// process perhaps, may no longer be true.
+	WordLasts = 4 * time.Second
+
+	// probeEvery is how often a node probes the link, and probeOverdue how long it waits for its usual partner.
+	probeEvery   = 250 * time.Millisecond
+	probeOverdue = 2*probeEvery + probeEvery/2
+	// callers is how many of a region's nodes tell the witness that they run, while its lease is not being renewed.
+	callers = 16
+	// linkTimeout is how long after an answered probe was sent the link counts as up.
+	linkTimeout = 1600 * time.Millisecond
+	// contactTimeout is the same for the witness and the other region's directory.
+	contactTimeout = 2 * time.Second
+	// listen is how long a leader that has just woken leaves for news of a later reign to reach it.
+	listen = 500 * time.Millisecond
+	// voteWait is how long an operator's order waits for the witness's vote.
+	voteWait = 1500 * time.Millisecond
+	// vouchShown is the least time for which a vouch stands, so that every shard sees it.
+	vouchShown = 3 * time.Second
+)

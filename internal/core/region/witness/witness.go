@@ -1,0 +1,60 @@
+// Package witness is the third opinion that tells a cut from a death. It holds no data, needs no
+// disk, and only ever answers: each directory's leader asks it for a lease a few times a second.
+//
+// Invariants:
+//
+//   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
+//     except to record an operator's word. So its grant proves that the asker has not been taken over.
+//   - Only the accuser's own report of a later attempt releases a vote.
+//   - A life grants and votes only after both directories have registered it, and so after it has
+//     read every decision that an earlier life's vote allowed.
+package witness
+
+import (
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Witness is the shell around the current life's rules.
+type Witness struct {
+	m     machine.Machine
+	life  *life
+	ready atomic.Bool
+}
+
+// New starts a witness that knows nothing. Call it on the loop.
+func New(m machine.Machine) *Witness {
+	w := &Witness{m: m, life: newLife(m.Random())}
+	machine.Receive(m, machine.TopicGrant, w.receive)
+	return w
+}
+
+// Ready reports whether the witness can grant. It is safe from any goroutine.
+func (w *Witness) Ready() bool { return w.ready.Load() }
+
+func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
+	region, ask := from.Site.Region(), e.GetAsk()
+	if e.GetPing() != nil && region.Valid() {
+		w.life.side(region).pinged = w.m.Now()
+	}
+	if ask == nil || !region.Valid() {
+		return
+	}
+	if w.life.displaced(region, ask) {
+		w.m.Log().Warn("a directory names another witness; starting a new life", "region", region.Name())
+		w.life = w.life.successor(w.m.Random())
+	}
+	voted := w.life.side(region).voted
+	answer := w.life.answer(w.m.Now(), region, ask)
+	if held := w.life.side(region).voted; held != voted {
+		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())
+	}
+	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {
+		w.m.Log().Info("registered with both directories")
+	}
+	reply := &leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: answer}}
+	w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(reply))
+}

@@ -1,0 +1,73 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// lossSharing keeps a shard's list of possible losses the same as its peer shard's. Hellos carry the
+// lists, and a stream greets for as long as they differ.
+type lossSharing struct {
+	peerLosses    []*shardpb.LossRecord
+	mergingLosses bool
+	// beforeRestart is the last that the peer shard had heard of the outbox, before this shard restarted.
+	beforeRestart mark
+}
+
+func (s *stream) hearLosses(h *mirrorpb.Hello, sent dating) {
+	s.peerLosses = h.Losses
+	// A shard that waits has made no mark since it restarted. A later mark would hide the window.
+	if m := sent.decode(h.Received); s.shard.Account().Waiting && m.newerThan(s.beforeRestart) {
+		s.beforeRestart = m
+	}
+}
+
+func (s *stream) lossesShared() bool { return sameLosses(s.shard.State().Losses, s.peerLosses) }
+
+func sameLosses(a, b []*shardpb.LossRecord) bool {
+	return slices.EqualFunc(a, b, func(a, b *shardpb.LossRecord) bool {
+		return a.GetLoss().GetId() == b.GetLoss().GetId() && shard.CompareLossVersions(a, b) == 0
+	})
+}
+
+// mergeLosses proposes what the peer shard knows of losses and this one does not, and dates new ones.
+func (s *stream) mergeLosses() {
+	ours := s.shard.State().Losses
+	if s.mergingLosses || !slices.ContainsFunc(ours, s.mayDate) && s.lossesShared() {
+		return
+	}
+	merged := shard.MergeLosses(ours, s.peerLosses)
+	for i, record := range merged {
+		if s.mayDate(record) {
+			merged[i] = s.dated(record)
+		}
+	}
+	if !sameLosses(merged, ours) {
+		s.mergingLosses = true
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Losses{Losses: &shardpb.Losses{Records: merged}}},
+			func(shard.Result) { s.mergingLosses = false })
+	}
+}
+
+// mayDate reports whether a record is this shard's to date, and there is no more to learn by waiting.
+func (s *stream) mayDate(record *shardpb.LossRecord) bool {
+	heardAll := s.beforeRestart.at != 0 || !s.shard.Account().Waiting || s.m.Now().Sub(s.began) >= aloneAfter
+	return record.Loss.Region == s.mirror.region && record.Loss.Window.ToUnixMs == 0 && heardAll
+}
+
+// dated ends a loss window now. The window begins at the last entry on the disks, which in a quiet shard
+// may be days old. If the peer shard heard at some later instant that the log still ended there, it begins then.
+func (s *stream) dated(record *shardpb.LossRecord) *shardpb.LossRecord {
+	record = record.CloneVT()
+	window, now, m := record.Loss.Window, s.m.Wall(), s.beforeRestart
+	if m.at != 0 && m.end == window.AfterOffset && m.in(s.shard.Account().Outbox) {
+		age := s.m.Now().Sub(m.at)
+		window.FromUnixMs = now.Add(-age - age/50 - time.Millisecond).UnixMilli() // clocks drift by 1% each way
+	}
+	shard.EndWindow(window, now.UnixMilli())
+	return record
+}

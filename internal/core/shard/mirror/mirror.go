@@ -1,0 +1,177 @@
+// Package mirror is the link between the regions. For each shard that this node leads it keeps a
+// stream to the shard's twin: the leader of the same shard in the other region.
+//
+// A stream ships the outbox and feeds the inbox, carries far writes, and proposes
+// whatever the twin's account or the region's standing calls for: a takeover, the steps of a rejoin,
+// a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
+// stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
+//
+// Streams whose twins are on one node share that node's envelopes, heartbeats and timers. Every copy,
+// whether it leads or not, keeps the marks that its lag is measured by (lag.go).
+package mirror
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/call"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	// pulsePeriod is how often a stream looks around, and an idle pair of nodes exchanges heartbeats.
+	pulsePeriod = 50 * time.Millisecond
+	// A twin that has been quiet for searchAfter is looked for among the shard's other copies, and
+	// one quiet for lostAfter is sent nothing. That is sooner than a region reports the link down.
+	searchAfter = 400 * time.Millisecond
+	lostAfter   = time.Second
+)
+
+// Config is how much of the logs to keep.
+type Config struct {
+	// Retention is the replay window.
+	Retention time.Duration
+	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
+	BudgetBytes uint64
+	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
+	UndoStepEntries uint32
+	// SnapshotPieceBytes is set by the simulator too, whose shards would fit in one piece of the usual size.
+	SnapshotPieceBytes int
+}
+
+// Mirror is one node's end of the link. It runs on the loop.
+type Mirror struct {
+	m         machine.Machine
+	config    Config
+	region    pb.Region
+	geography directory.Geography
+	lease     *lease.Service
+	admission *admission.Control
+	// ServeFar carries out the writes that the other region forwards.
+	ServeFar func(w FarWrite, answer func(FarOutcome))
+	// Met tells that a shard has just become Linked.
+	Met func(shard uint32)
+	// CallRoll has the shards that this node leads find out whether they still do.
+	CallRoll func()
+
+	marksAsked machine.Instant
+	copies     map[uint32]*marks // of the shards on this node
+	streams    []*stream         // by shard number
+	peers      []*peer
+	readers    readers
+	draining   bool // it waits for a turn of spare capacity
+	// failedUntil has the shards that have lately stalled while this node led them.
+	failedUntil map[replica.GroupID]machine.Instant
+	bodies      bodies
+	forecast    forecast
+	far         *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
+	uploads     *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
+	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
+	near        *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
+}
+
+// New starts a node's end of the link.
+func New(m machine.Machine, geography directory.Geography, holder *lease.Service, control *admission.Control, config Config) *Mirror {
+	mr := &Mirror{
+		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
+		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},
+	}
+	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
+	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
+	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
+	mr.uploads = call.NewLine(m, machine.TopicFarBody, mr.bodies.store)
+	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
+	m.Handle(machine.TopicMirror, mr.receive)
+	m.Handle(machine.TopicMirrorBeat, mr.receive)
+	machine.Every(m, pulsePeriod, func() {
+		mr.CallRoll()
+		m.After(rollCallLead, mr.pulse)
+	})
+	machine.Every(m, probePeriod, mr.probe)
+	machine.Every(m, pulsePeriod, mr.askMarks)
+	return mr
+}
+
+func (mr *Mirror) find(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(mr.streams, id, func(s *stream, id uint32) int { return cmp.Compare(s.shard.ID, id) })
+}
+
+// stream returns a shard's stream, or nil if this node does not lead it.
+func (mr *Mirror) stream(id uint32) *stream {
+	if i, ok := mr.find(id); ok {
+		return mr.streams[i]
+	}
+	return nil
+}
+
+// Opened tells of a new copy of a shard on this node.
+func (mr *Mirror) Opened(sh *shard.Shard) { mr.copies[sh.ID] = &marks{shard: sh, opened: mr.m.Now()} }
+
+// Closed implements shard.Observer, as do Changed and Applied.
+func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.copies, sh.ID) }
+
+func (mr *Mirror) Changed(sh *shard.Shard) {
+	i, had := mr.find(sh.ID)
+	if had {
+		s := mr.streams[i]
+		if sh.Status().Leading && sh.Status().RaftTerm == s.raftTerm {
+			return
+		}
+		mr.streams = slices.Delete(mr.streams, i, i+1)
+		s.end()
+	}
+	if sh.Status().Leading {
+		s := newStream(mr, sh)
+		mr.streams = slices.Insert(mr.streams, i, s)
+		s.greet()
+	}
+}
+
+func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
+	if s := mr.stream(sh.ID); s != nil {
+		s.applied(appended)
+	}
+}
+
+func (mr *Mirror) pulse() {
+	standing := mr.lease.Standing()
+	for _, s := range slices.Clone(mr.streams) {
+		s.pulse(standing)
+	}
+	mr.followCatchUp(mr.m.Now())
+	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
+}
+
+// Linked reports whether this node leads a shard and can exchange entries with its twin.
+func (mr *Mirror) Linked(id uint32) bool {
+	s := mr.stream(id)
+	return s != nil && s.flowing()
+}
+
+// Report describes a copy: its own lag, and the rest of what concerns the link if this node leads it.
+func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
+	report, a := sh.Report(), sh.Account()
+	report.LagSeconds = mr.copies[sh.ID].lag(mr.m.Now()).Seconds()
+	report.CatchingUp = mr.copies[sh.ID].catchingUp()
+	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
+	report.DrainingSeconds = mr.copies[sh.ID].draining(mr.m.Now()).Seconds()
+	if s := mr.stream(sh.ID); s != nil {
+		report.Linked = s.heardWithin(lostAfter)
+		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
+		report.MissingEvents = s.missing()
+		report.Settled = s.settled()
+		if !s.flowing() {
+			report.TenantsInTransit, report.TenantsInTransitNames = sh.InTransit(s.delivered)
+		}
+	}
+	return report
+}

@@ -1,0 +1,185 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// envelopeGap is what the link may add to lag under load, to save packets and commits.
+	envelopeGap = 10 * time.Millisecond
+	// envelopeBytes is small enough that even on a slow link the receiver sees envelopes keep arriving.
+	envelopeBytes = 128 << 10
+	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
+	beatSlack = 200 * time.Millisecond
+	// silentAfter is less than the silence after which a leader is replaced, so its successor finds it silent.
+	silentAfter = beatSlack + pulsePeriod
+	forgetAfter = time.Minute
+)
+
+// peer is a node of the other region.
+type peer struct {
+	mirror  *Mirror
+	address machine.Peer
+	name    string // once it has been heard
+	clock   machine.PeerClock
+	streams []*stream // whose twins it leads
+	hellos  []*mirrorpb.Hello
+	// attempts counts the writes that are being forwarded to it.
+	attempts int
+
+	data, greetings *machine.Throttle
+	sent, beaten    machine.Instant
+	used            machine.Instant
+	// reachedAt is when the latest probe that it has answered was sent.
+	reachedAt machine.Instant
+	heard     machine.Instant
+	// poured is when the latest envelope with a full batch's worth of bytes came from it.
+	poured machine.Instant
+	// catchingUp is what the node last said of itself.
+	catchingUp bool
+	// newest is the clock of the newest envelope from it.
+	newest int64
+}
+
+func (mr *Mirror) peer(address machine.Peer) *peer {
+	i := slices.IndexFunc(mr.peers, func(p *peer) bool { return p.address == address })
+	if i < 0 {
+		p := &peer{mirror: mr, address: address}
+		p.data = machine.NewThrottle(mr.m, envelopeGap, p.sendData)
+		p.greetings = machine.NewThrottle(mr.m, envelopeGap, p.sendHellos)
+		i, mr.peers = len(mr.peers), append(mr.peers, p)
+	}
+	mr.peers[i].used = mr.m.Now()
+	return mr.peers[i]
+}
+
+func (p *peer) silent() bool {
+	return !slices.ContainsFunc(p.streams, func(s *stream) bool { return s.heardWithin(silentAfter) })
+}
+
+func (p *peer) greet(h *mirrorpb.Hello) {
+	p.hellos = append(p.hellos, h)
+	p.greetings.Kick()
+}
+
+func (p *peer) sendHellos() {
+	p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Hellos: p.hellos})
+	p.hellos = nil
+}
+
+func (p *peer) sendData() {
+	envelope, size := &mirrorpb.Envelope{}, 0
+	for _, s := range p.streams {
+		if !s.introduced {
+			s.introduced, envelope.Hellos = true, append(envelope.Hellos, s.hello(true))
+		}
+		beat := s.beat()
+		envelope.Beats = append(envelope.Beats, beat)
+		for _, batch := range s.ship() {
+			if size >= envelopeBytes {
+				p.send(machine.TopicMirror, envelope)
+				beat = s.beat()
+				envelope, size = &mirrorpb.Envelope{Beats: []*mirrorpb.Beat{beat}}, 0
+			}
+			beat.Batches, size = append(beat.Batches, batch), size+batch.SizeVT()
+		}
+	}
+	if len(envelope.Beats) > 0 {
+		p.send(machine.TopicMirror, envelope)
+	}
+	p.sent = p.mirror.m.Now()
+}
+
+// pulse sends a heartbeat if one is due, and reports whether the peer is worth remembering.
+func (p *peer) pulse() bool {
+	if p.attempts > 0 {
+		p.probe()
+	}
+	now := p.mirror.m.Now()
+	if len(p.streams) == 0 {
+		return p.attempts > 0 || now.Sub(p.used) < forgetAfter
+	}
+	if now.Sub(p.sent) >= pulsePeriod/2 || now.Sub(p.beaten) >= beatSlack {
+		envelope := &mirrorpb.Envelope{}
+		for _, s := range p.streams {
+			if s.heardWithin(lostAfter) {
+				envelope.Beats = append(envelope.Beats, s.beat())
+			}
+		}
+		p.beaten = now
+		if len(envelope.Beats) > 0 {
+			p.send(machine.TopicMirrorBeat, envelope)
+		}
+	}
+	return true
+}
+
+func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
+	m := p.mirror.m
+	now := m.Now()
+	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.AtLeast(now)), p.clock.Life
+	e.Echo = p.newest
+	m.Send(p.address, topic, codec.Encode(e))
+}
+
+func (mr *Mirror) receive(from machine.Sender, body []byte) {
+	var e mirrorpb.Envelope
+	if err := e.UnmarshalVTUnsafe(body); err != nil {
+		mr.m.Log().Warn("dropped an envelope that does not decode", "from", from.Name, "error", err)
+		return
+	}
+	p, now := mr.peer(from.Peer), mr.m.Now()
+	p.name = from.Name
+	if from.Life != p.clock.Life || e.Clock > p.newest {
+		p.newest = e.Clock
+	}
+	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
+	p.heard = now
+	if len(body) >= batchBytes {
+		p.poured = now
+	}
+	p.hearProbe(&e)
+	sent := dating{theirs: machine.Instant(e.Clock)}
+	var echo machine.Instant
+	if e.YourLife == mr.m.Self().Life {
+		sent.ours, echo = machine.Instant(e.YourClock), machine.Instant(e.Echo)
+	}
+	p.hearHellos(e.Hellos, sent)
+	for _, r := range e.Referrals {
+		if s := mr.stream(r.Shard); s != nil {
+			s.peerLeader, s.referredAt = r.Leader, now
+		}
+	}
+	for _, b := range e.Beats {
+		if s := mr.stream(b.Shard); s != nil && s.peer == p {
+			s.hearBeat(b, sent)
+			s.hearEcho(echo)
+		}
+	}
+}
+
+func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
+	mr := p.mirror
+	var referrals []*mirrorpb.Referral
+	for _, h := range hellos {
+		if h.Account.GetRegion() != mr.region.Other() || h.Account.Outbox == nil || h.Account.Inbox == nil {
+			continue
+		}
+		if k := mr.copies[h.Shard]; k != nil && !h.CannotSeed {
+			k.seeder, k.seederHeard = h.Account, mr.m.Now()
+		}
+		if r := mr.refer(h.Shard); r != nil {
+			referrals = append(referrals, r)
+		} else if s := mr.stream(h.Shard); s != nil {
+			s.hearHello(p, h, sent)
+		}
+	}
+	if len(referrals) > 0 {
+		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Referrals: referrals})
+	}
+}

@@ -1,0 +1,104 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Any copy of a group may come to lead it, on either side. So a node probes every far copy of the
+// groups that it holds, which in cells is three nodes. That tells which copy here is best placed to
+// lead, and it keeps open the connections that a new leader will need.
+const (
+	probePeriod = 500 * time.Millisecond
+	// A far node is out of reach once three probes in a row have gone unanswered.
+	reachLasts = 3*probePeriod + probePeriod/2
+)
+
+// copiesOf returns the members that hold a group.
+func copiesOf(atlas *directory.Atlas, id replica.GroupID) []int {
+	switch {
+	case atlas == nil:
+	case id == replica.DirectoryGroup:
+		return atlas.Directory
+	case int(id) < len(atlas.Shards):
+		return atlas.Shards[id]
+	}
+	return nil
+}
+
+// sharers returns the members of an atlas, near or far, that hold any of the groups.
+func sharers(atlas *directory.Atlas, groups []replica.GroupID) (peers []machine.Peer) {
+	var members []int
+	for _, id := range groups {
+		members = append(members, copiesOf(atlas, id)...)
+	}
+	slices.Sort(members)
+	for _, member := range slices.Compact(members) {
+		peers = append(peers, atlas.Members[member].Peer)
+	}
+	return peers
+}
+
+// placed returns the shards that are placed on this node, and whether the directory is.
+func (mr *Mirror) placed() (shards []replica.GroupID, seated bool) {
+	near := mr.geography.Near()
+	if near == nil {
+		return nil, false
+	}
+	self := slices.IndexFunc(near.Members, func(m directory.Member) bool { return m.Name == mr.m.Self().Name })
+	for id, copies := range near.Shards {
+		if slices.Contains(copies, self) {
+			shards = append(shards, replica.GroupID(id))
+		}
+	}
+	return shards, slices.Contains(near.Directory, self)
+}
+
+func (mr *Mirror) probe() {
+	groups, seated := mr.placed()
+	if seated {
+		groups = append(groups, replica.DirectoryGroup)
+	}
+	for _, address := range sharers(mr.geography.Far(), groups) {
+		mr.peer(address).probe()
+	}
+}
+
+func (p *peer) probe() {
+	p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probe: true, CatchingUp: p.mirror.CatchingUp()})
+}
+
+// reached reports whether the peer has answered a recent probe.
+func (p *peer) reached() bool {
+	return p.reachedAt != 0 && p.mirror.m.Now().Sub(p.reachedAt) < reachLasts
+}
+
+// hearProbe answers a probe, or notes an answer. One that TCP has held back counts from when it was asked for.
+func (p *peer) hearProbe(e *mirrorpb.Envelope) {
+	if e.Probe || e.Probed != 0 {
+		p.catchingUp = e.CatchingUp
+	}
+	if e.Probe {
+		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock, CatchingUp: p.mirror.CatchingUp()})
+	}
+	if e.Probed != 0 && e.YourLife == p.mirror.m.Self().Life {
+		p.reachedAt = max(p.reachedAt, machine.Instant(e.Probed))
+	}
+}
+
+// unreached counts the far copies of a group that do not answer this node. In a cut, or if they are
+// dead, every copy here has the same count.
+func (mr *Mirror) unreached(id replica.GroupID) (count uint32) {
+	far := mr.geography.Far()
+	for _, member := range copiesOf(far, id) {
+		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == far.Members[member].Peer && p.reached() }) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,151 @@
+package mirror
+
+import (
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+const (
+	// heldBytes is more than a sender that keeps to its window can have waiting here.
+	heldBytes = 2 * windowBytes
+	mostFresh = 1 << 14
+	// recordBytes is about what a packed record takes. It tells a bulk commit without decoding it.
+	recordBytes = 320
+)
+
+// receiver proposes the twin's batches to the inbox, without waiting for each to be applied.
+//
+// It is the receiver that paces a drain, since its clients are those who feel it. It holds batches
+// until they are admitted, and the sender's window does the rest. As many entries as the twin's
+// clients are writing go by the live lane, and only the others by spare capacity. So however little
+// is spare, a backlog shrinks.
+type receiver struct {
+	held     []*shardpb.Batch
+	heldSize int
+	awaiting bool // a turn in the live lane
+	// accepted is the last offset of the batches that are held or proposed, if any are.
+	accepted  uint64
+	proposals int
+	// fresh counts the entries that the twin was seen to write, less those that went by the live lane.
+	fresh uint64
+	seen  mark
+
+	// acknowledged is the end of the inbox as the twin was last told.
+	acknowledged uint64
+	gap          *mirrorpb.Gap
+}
+
+// watch follows the end of the twin's log. What it wrote during a silence is backlog, unless it is little.
+func (s *stream) watch(h mark) {
+	switch {
+	case h.at.Sub(s.seen.at) > searchAfter:
+		s.fresh, s.seen = 0, h
+		if end := s.shard.Account().Inbox.End; end <= h.end && h.end <= end+shortBacklog {
+			s.fresh = h.end - end
+		}
+	case h.end >= s.seen.end:
+		s.fresh, s.seen = min(s.fresh+h.end-s.seen.end, mostFresh), h
+	}
+}
+
+// missing counts the entries that the twin is known to have written, and that have not been applied here.
+func (s *stream) missing() uint64 { return s.twinEnd - min(s.shard.Account().Inbox.End, s.twinEnd) }
+
+// expected returns the offset at which the next batch must start.
+func (s *stream) expected() uint64 {
+	if s.proposals+len(s.held) > 0 {
+		return s.accepted + 1
+	}
+	return s.shard.Account().Inbox.End + 1
+}
+
+func (s *stream) accept(b *mirrorpb.Beat) {
+	for _, batch := range b.Batches {
+		if s.ended || s.shard.Account().Halted {
+			return
+		}
+		expected := s.expected()
+		if batch.First+uint64(len(batch.Entries)) <= expected {
+			continue // it has nothing new, and a gap would have the sender repeat what is on its way
+		}
+		if batch.First != expected || s.heldSize > heldBytes {
+			s.gap = &mirrorpb.Gap{Attempt: b.Attempt, Expected: expected}
+			s.peer.data.Kick()
+			return
+		}
+		s.accepted = expected + uint64(len(batch.Entries)) - 1
+		s.held, s.heldSize = append(s.held, batch), s.heldSize+batch.SizeVT()
+		s.feed()
+	}
+}
+
+// feed sees that the first batch that is held gets a turn, in the live lane or else in the node's drain.
+func (s *stream) feed() {
+	if !s.backlogged() {
+		return
+	}
+	// What is still held when a takeover comes is stranded, so with the twin gone there is no waiting.
+	if !s.takeFresh() && s.heardWithin(lostAfter) {
+		s.mirror.drain()
+		return
+	}
+	lane := s.mirror.admission.Live
+	s.awaiting = true
+	lane.Await(func() {
+		// A turn is for so many bytes. Were it for one batch, a quiet shard would get one write through for each
+		// few hundred of a flooded one's, and would fall further behind than that.
+		for size := 0; len(s.held) > 0 && (size == 0 || size+s.held[0].SizeVT() <= batchBytes && s.takeFresh()); {
+			size += s.held[0].SizeVT()
+			s.proposeHeld(lane)
+		}
+		s.awaiting = false
+		s.feed()
+	})
+}
+
+// takeFresh reports whether the first batch that is held may go by the live lane, and if so counts it.
+func (s *stream) takeFresh() bool {
+	entries := uint64(len(s.held[0].Entries))
+	if entries > s.fresh {
+		return false
+	}
+	s.fresh -= entries
+	return true
+}
+
+// backlogged reports whether the stream holds batches, and is not about to propose one in the live lane.
+func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting }
+
+func (s *stream) proposeHeld(lane *admission.Lane) {
+	batch, size := s.held[0], s.held[0].SizeVT()
+	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
+	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
+	s.proposals++
+	lane.Begin(cost)
+	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
+		s.proposals--
+		if r.Response != nil {
+			s.dropHeld() // they would be refused too
+		}
+		lane.End(cost)
+	})
+}
+
+func (s *stream) dropHeld() { s.held, s.heldSize = nil, 0 }
+
+// proposeSpare proposes a command once the node has capacity to spare for it.
+func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {
+	lane := s.mirror.admission.Spare
+	lane.Await(func() {
+		if s.ended {
+			return
+		}
+		lane.Begin(cost)
+		s.shard.Propose(c, func(r shard.Result) {
+			lane.End(cost)
+			done(r)
+		})
+	})
+}

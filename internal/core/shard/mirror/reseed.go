@@ -1,0 +1,215 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const (
+	seedPatience = 10 * time.Second
+	// keysPerWrite of a snapshot cost about as much as one write.
+	keysPerWrite = 4
+	// A shard takes room on the disk twice while its snapshot arrives. So a node stages snapshots for one
+	// in stagedShare of its replicas at a time, or for leastStaged if that is more.
+	stagedShare, leastStaged = 8, 2
+)
+
+// seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time, and
+// starts over if anything goes wrong.
+type seeding struct {
+	// reseeding says that a question or a proposal is out, and pulling that it is for a piece of the snapshot.
+	reseeding, pulling bool
+	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
+	salvagedIn uint64
+
+	// At the ruler.
+	snapshot *shard.Snapshot
+	reading  bool
+	asked    machine.Instant
+}
+
+// CanReseed implements replica.Config.CanReseed. A twin greets every replica while the shard has no leader, and answers the
+// greetings of a leader that is damaged.
+func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
+	k, own := mr.copies[uint32(id)], mr.summarized(summary)
+	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own != nil && k.seeder.CanReseed(own)
+}
+
+// Unsent implements replica.Config.Unsent.
+func (mr *Mirror) Unsent(id replica.GroupID, summaries [][]byte) replica.Checklist {
+	var own []*ownership.Account
+	for _, summary := range summaries {
+		own = append(own, mr.summarized(summary))
+	}
+	return shard.Unsent(id, mr.copies[uint32(id)].seeder, own)
+}
+
+// summarized decodes a shard's summary, or returns nil. A replica that has never made a checkpoint has an empty one.
+func (mr *Mirror) summarized(summary []byte) *ownership.Account {
+	a := ownership.NewAccount(mr.region)
+	if a.UnmarshalVT(summary) != nil {
+		return nil
+	}
+	return a
+}
+
+// reseed takes the next step of a re-seed, if the shard needs one and no step is under way.
+func (s *stream) reseed() {
+	if s.snapshot != nil && s.m.Now().Sub(s.asked) > seedPatience {
+		s.closeSnapshot()
+	}
+	if s.reseeding {
+		return
+	}
+	s.pulling = false
+	switch a, state := s.shard.Account(), s.shard.State(); {
+	case a.Phase == ownership.Phase_PHASE_SEEDING:
+		// The transfer broke off, here or at an earlier leader. None is ever resumed, so its pieces
+		// only take up the disk, and another shard's turn.
+		s.reseeding = true
+		abandon := &shardpb.Command_AbandonedSnapshot{AbandonedSnapshot: state.Snapshot}
+		s.shard.Propose(&shardpb.Command{Body: abandon}, func(shard.Result) { s.reseeding = false })
+	case !s.needsSeed():
+	case s.salvagedIn != a.Term:
+		s.reseeding = true
+		s.salvage(a.Term, s.mirror.region, state.Common+1)
+	case !s.shard.DiskFull() && (a.Hollow || s.mirror.mayStageAnother()):
+		// If this attempt fails, the next begins with the salvage, and meanwhile a waiting shard gets the turn.
+		s.pulling, s.salvagedIn = true, 0
+		s.pull(a.Term, 0)
+	}
+}
+
+// mayStageAnother reports whether few enough of this node's replicas hold a snapshot beside their old
+// records, whichever nodes lead them. No turn is granted or recorded, so a leader that dies leaves none
+// behind: its shards do not count until they have new leaders, which delete what was staged.
+func (mr *Mirror) mayStageAnother() bool {
+	staging := 0
+	for id, replica := range mr.copies {
+		a, s := replica.shard.Account(), mr.stream(id)
+		begun := a.Phase == ownership.Phase_PHASE_SEEDING && replica.shard.Status().Leader != "" || s != nil && s.pulling
+		if begun && !a.Hollow {
+			staging++
+		}
+	}
+	return staging < max(len(mr.copies)/stagedShare, leastStaged)
+}
+
+func (s *stream) needsSeed() bool {
+	return !s.ended && s.shard.Account().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
+}
+
+// salvage hands the outbox over from an offset on, and then what the ruler has forgotten of its own log.
+func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
+	if first > s.shard.Account().Log(origin).End {
+		if origin == s.mirror.region {
+			s.salvage(term, origin.Other(), s.shard.State().InboxCommon+1)
+		} else {
+			s.reseeding, s.salvagedIn = false, term
+		}
+		return
+	}
+	var salvage *shardpb.Salvage
+	var ok bool
+	lost := s.shard.WrittenOff()
+	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost) }, func() {
+		if !ok || len(salvage.Entries) == 0 {
+			s.reseeding = false
+			return
+		}
+		s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
+			s.salvage(term, origin, first+uint64(len(salvage.Entries)))
+		})
+	})
+}
+
+func (s *stream) pull(term, snapshot uint64) {
+	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
+		cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
+		propose := func() {
+			s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
+				if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
+					s.reseeding = false
+					return
+				}
+				s.pull(term, piece.GetSnapshot())
+			})
+		}
+		if piece.GetState() == nil {
+			propose()
+		} else {
+			s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, propose)
+		}
+	})
+}
+
+// ask calls next with the ruler's answer, or ends this attempt at a re-seed.
+func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
+	wanted := func() bool { return s.needsSeed() && s.shard.Account().Term == q.Term }
+	if s.reseeding = wanted(); !s.reseeding {
+		return
+	}
+	q.Shard = s.shard.ID
+	s.mirror.seeds.Ask(s.peer.address, q, s.m.Now().Add(seedPatience/2), func(a *mirrorpb.SeedAnswer) {
+		if s.reseeding = a != nil && !a.Refused && (q.Salvage != nil || a.Piece != nil) && wanted(); s.reseeding {
+			next(a.Piece)
+		}
+	})
+}
+
+func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer func(*mirrorpb.SeedAnswer)) {
+	s := mr.stream(q.Shard)
+	switch {
+	case s == nil || s.shard.Account().Term != q.Term || !s.shard.Account().CutOpen() || !s.shard.Account().Writable():
+		answer(&mirrorpb.SeedAnswer{Refused: true})
+	case q.Salvage != nil:
+		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())
+		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
+			answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
+		})
+	case s.reading || q.Snapshot != 0 && (s.snapshot == nil || s.snapshot.ID != q.Snapshot):
+		answer(&mirrorpb.SeedAnswer{Refused: true})
+	default:
+		if q.Snapshot == 0 {
+			s.closeSnapshot()
+			s.snapshot = s.shard.Snapshot(s.mirror.config.SnapshotPieceBytes)
+		}
+		s.servePiece(answer)
+	}
+}
+
+func (s *stream) servePiece(answer func(*mirrorpb.SeedAnswer)) {
+	snapshot := s.snapshot
+	s.reading, s.asked = true, s.m.Now()
+	var piece *shardpb.Seed
+	var ok bool
+	s.mirror.readers.read(func() { piece, ok = snapshot.Next() }, func() {
+		s.reading = false
+		answer(&mirrorpb.SeedAnswer{Refused: !ok, Piece: piece})
+		if (!ok || piece.State != nil) && s.snapshot == snapshot {
+			s.closeSnapshot()
+		}
+	})
+}
+
+// Close releases the snapshots that are being sent, since the store cannot close while one is open.
+func (mr *Mirror) Close() {
+	for _, s := range mr.streams {
+		s.closeSnapshot()
+	}
+}
+
+func (s *stream) closeSnapshot() {
+	if s.snapshot != nil {
+		s.snapshot.Close()
+		s.snapshot = nil
+	}
+}

@@ -1,0 +1,123 @@
+package mirror
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Probes (reach.go) find most bad links, but not all. If every node here misses a different far node,
+// all have the same count, though only one of them misses the leader of the peer shard. And a path that
+// loses only large packets answers every probe. So a stream also watches the outcome. If it stays
+// stalled while the link between the regions is up, its node raises an alarm and takes a handicap
+// for that shard, and leadership moves to a replica that has yet to fail. Once all have failed their
+// handicaps are equal again, so leadership comes to rest and the alarm stays.
+
+const (
+	// stallAlarmAfter is longer than probes need to move a leader.
+	stallAlarmAfter = 5 * time.Second
+	// Both ends of a stream see its stall. If both moved at once they could meet on another bad path,
+	// so West waits until East has had time to try its other replicas.
+	eastGivesWayAfter = 6 * time.Second
+	westGivesWayAfter = 20 * time.Second
+	// failureLasts is how long a node avoids leading a shard that stalled under it.
+	failureLasts = 10 * time.Minute
+	// starvedAfter is how long entries must be owed, with none arriving, before the sender is told.
+	starvedAfter = time.Second
+)
+
+// stall is what a stream knows of being stuck on a link that is up.
+type stall struct {
+	// movedAt is when the stream was last not stalled.
+	movedAt machine.Instant
+	// fedAt is when the inbox last had all that it was owed, or got some of it; fedTo was then its end.
+	fedAt machine.Instant
+	fedTo uint64
+	// peerStarved is the peer shard's latest word that what this stream sends does not arrive.
+	peerStarved bool
+	// peerLeader is the node that leads the peer shard, as one of its followers said at referredAt.
+	peerLeader string
+	referredAt machine.Instant
+}
+
+// starved reports whether entries are owed and none arrives. While other shards' entries pour in from the
+// same node, the path is sound and this shard's only wait their turn. A new leader would send them all again.
+func (s *stream) starved() bool { return s.m.Now().Sub(max(s.fedAt, s.peer.poured)) >= starvedAfter }
+
+// stalled reports whether the path to the peer shard is at fault. A peer shard that is merely slow, or
+// that has no leader, is not stalled: another leader here would do no better.
+func (s *stream) stalled() bool {
+	if !s.heardWithin(lostAfter) {
+		return s.referredAt != 0 && s.m.Now().Sub(s.referredAt) < lostAfter
+	}
+	return s.flowing() && (s.starved() || s.peerStarved)
+}
+
+// watchStall runs at every pulse.
+func (s *stream) watchStall(linkUp bool) {
+	now, a := s.m.Now(), s.shard.Account()
+	if !s.flowing() || a.Halted || s.missing() == 0 || s.proposals+len(s.held) > 0 || a.Inbox.End != s.fedTo {
+		s.fedAt, s.fedTo = now, a.Inbox.End
+	}
+	if !linkUp || !s.stalled() {
+		s.movedAt = now
+	}
+	patience := eastGivesWayAfter
+	if s.mirror.region == pb.West {
+		patience = westGivesWayAfter
+	}
+	if id := replica.GroupID(s.shard.ID); now.Sub(s.movedAt) >= patience {
+		if now >= s.mirror.failedUntil[id] {
+			s.m.Log().Warn("the shard is stalled on a link that is up; offering its lead to another node", "shard", id, "peer", s.peerName())
+		}
+		s.mirror.failedUntil[id] = now.Add(failureLasts)
+	}
+}
+
+func (s *stream) peerName() string {
+	if s.heardWithin(lostAfter) {
+		return s.peer.name
+	}
+	return s.peerLeader
+}
+
+// refer answers a hello that has come to a follower. A sender that hears only such answers knows
+// that the peer shard has a leader, and that the fault is on the path to it.
+func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
+	if k := mr.copies[id]; k != nil {
+		if leader := k.shard.Status().Leader; leader != "" && leader != mr.m.Self().Name {
+			return &mirrorpb.Referral{Shard: id, Leader: leader}
+		}
+	}
+	return nil
+}
+
+// Handicap counts this node's troubles in reaching the other region for a group. What follows from
+// them is decided in replica/succession.go.
+func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
+	if mr.m.Now() < mr.failedUntil[id] {
+		return mr.unreached(id) + 1
+	}
+	return mr.unreached(id)
+}
+
+// Alarms names the stalled shards that this node leads, and the far node that each cannot exchange entries with.
+func (mr *Mirror) Alarms() (alarms []string) {
+	stalled := map[string][]uint32{}
+	for _, s := range mr.streams {
+		if mr.m.Now().Sub(s.movedAt) >= stallAlarmAfter {
+			stalled[s.peerName()] = append(stalled[s.peerName()], s.shard.ID)
+		}
+	}
+	for _, far := range slices.Sorted(maps.Keys(stalled)) {
+		alarms = append(alarms, fmt.Sprintf("shards %v are stalled though the link is up; check the network between %s and %s, with large packets too",
+			stalled[far], mr.m.Self().Name, far))
+	}
+	return alarms
+}

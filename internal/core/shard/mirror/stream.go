@@ -1,0 +1,167 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// stream is one shard's end of the link, for as long as one leadership lasts.
+type stream struct {
+	mirror   *Mirror
+	m        machine.Machine
+	shard    *shard.Shard
+	raftTerm uint64
+	began    machine.Instant
+	ended    bool
+	marks    *marks
+	// The shard as it was when last looked at, to notice a change.
+	posture posture
+
+	// The twin.
+	peer            *peer
+	heard, greeted  machine.Instant
+	twinRaftTerm    uint64
+	twinIncarnation uint64
+	twinEnd         uint64
+	// introduced says that a hello has gone by the lane that data takes. A twin ignores a stranger's data.
+	introduced bool
+	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
+	agreed bool
+	// meeting says that a proposal to act on its account is out.
+	meeting   bool
+	roundTrip roundTrip
+
+	sender
+	receiver
+	upkeep
+	seeding
+	lossSharing
+	stall
+}
+
+// posture is the part of an account whose change starts everything afresh.
+type posture struct {
+	term, incarnation uint64
+	phase             ownership.Phase
+	waiting           bool
+}
+
+func postureOf(a *ownership.Account) posture {
+	return posture{a.Term, a.Incarnation, a.Phase, a.Waiting}
+}
+
+func newStream(mr *Mirror, sh *shard.Shard) *stream {
+	now := mr.m.Now()
+	s := &stream{
+		mirror: mr, m: mr.m, shard: sh, marks: mr.copies[sh.ID],
+		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account()),
+	}
+	s.ticked = now
+	s.stall = stall{movedAt: now, fedAt: now}
+	s.resetSender()
+	return s
+}
+
+func (s *stream) end() {
+	s.ended = true
+	s.attach(nil)
+	s.drop()
+}
+
+// drop gives up whatever is on its way, in either direction.
+func (s *stream) drop() {
+	s.dropHeld()
+	s.resetSender()
+	s.closeSnapshot()
+}
+
+func (s *stream) attach(p *peer) {
+	if s.peer != nil {
+		s.peer.streams = slices.DeleteFunc(s.peer.streams, func(other *stream) bool { return other == s })
+	}
+	s.peer, s.introduced = p, false
+	if p != nil {
+		p.streams = append(p.streams, s)
+	}
+}
+
+func (s *stream) heardWithin(d time.Duration) bool {
+	return s.peer != nil && s.m.Now().Sub(s.heard) < d
+}
+
+// flowing reports whether entries can be sent.
+func (s *stream) flowing() bool {
+	return s.agreed && s.shard.Account().Readable() && s.heardWithin(lostAfter)
+}
+
+// settled reports whether nothing is left to do about the last takeover, on either side.
+func (s *stream) settled() bool {
+	a := s.shard.Account()
+	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
+		s.shard.State().MatchFrom == nil
+}
+
+func (s *stream) applied(appended [][]byte) {
+	a := s.shard.Account()
+	if now := postureOf(a); now != s.posture {
+		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
+		s.posture, s.agreed = now, false
+		s.drop()
+		s.greet()
+	} else {
+		s.keep(appended)
+	}
+	if s.flowing() && (len(appended) > 0 || a.Inbox.End != s.acknowledged) {
+		s.peer.data.Kick()
+	}
+}
+
+func (s *stream) pulse(standing lease.Standing) {
+	if s.ended {
+		return
+	}
+	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || s.shard.CannotSeed()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+		s.greet()
+	}
+	s.markOutbox()
+	s.watchStall(standing.LinkUp)
+	s.watchFlights()
+	s.feed()
+	s.mirror.lease.ShardAt(ownership.Term(s.shard.Account().Term).Number())
+	s.tend(standing)
+	s.reseed()
+	s.mergeLosses()
+}
+
+func (s *stream) beat() *mirrorpb.Beat {
+	a := s.shard.Account()
+	b := &mirrorpb.Beat{
+		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
+		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()), Starved: s.starved(),
+		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
+	}
+	s.acknowledged, s.gap = a.Inbox.End, nil
+	return b
+}
+
+func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
+	s.heard, s.peerStarved = s.m.Now(), b.Starved
+	s.hearAppetite(b)
+	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
+	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
+		s.twinEnd = b.OutboxEnd
+		if b.LedAt != 0 {
+			s.marks.receive(sent.decode(&mirrorpb.Mark{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt}))
+		}
+		s.hearGap(b.Gap)
+		s.watch(mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
+		s.accept(b)
+		s.feed()
+	}
+}

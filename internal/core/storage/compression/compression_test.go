@@ -1,0 +1,210 @@
+package compression_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"pgregory.net/rapid"
+
+	"tidewell.dev/homeport/internal/bench/oracle"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+)
+
+// orders returns the load generator's documents, in the sizes of benchmarks/workloads/peak.json.
+func orders(seed uint64, n int) (documents [][]byte) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range n {
+		size := int(400 * math.Exp(0.69*random.NormFloat64()))
+		documents = append(documents, oracle.Document(random, size, 1, 1, oracle.Stamp{Run: 1, Serial: random.Uint32N(1 << 26)}))
+	}
+	return documents
+}
+
+// contacts returns documents of another kind: indented, with prose and little that is random.
+func contacts(seed uint64, n int) (documents [][]byte) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	words := strings.Fields(`please leave the pallets at loading dock behind bakery and ring twice we are closed on
+		Mondays ask for manager fragile keep cold invoice by mail Zoë Müller García Chen Okafor Smith Harbor Street Mill Road`)
+	some := func(n int) string {
+		picked := make([]string, n)
+		for i := range picked {
+			picked[i] = words[random.IntN(len(words))]
+		}
+		return strings.Join(picked, " ")
+	}
+	for range n {
+		document, _ := json.MarshalIndent(map[string]any{
+			"name": some(2), "active": random.IntN(9) > 0, "credit_limit": random.IntN(500) * 100, "instructions": some(random.IntN(30)),
+			"address": map[string]any{"street": some(2), "number": random.IntN(900), "latitude": random.Float32() * 90},
+		}, "", "  ")
+		documents = append(documents, document)
+	}
+	return documents
+}
+
+func roundTrip(t interface{ Fatalf(string, ...any) }, d *compression.Dictionary, document []byte) (packed []byte) {
+	packed = compression.Pack(d, document)
+	if compression.Needs(packed) == 0 {
+		d = nil
+	}
+	if got, err := compression.Unpack([]byte("kept"), d, packed); err != nil || string(got) != "kept"+string(document) || compression.Size(packed) != len(document) {
+		t.Fatalf("%q came back as %q, of size %d: %v", document, got, compression.Size(packed), err)
+	}
+	return packed
+}
+
+func TestAnyBytesComeBack(t *testing.T) {
+	text := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.SliceOfN(rapid.ByteRange(0, 3), 0, 2*compression.LargeBytes), rapid.SliceOf(rapid.Just[byte]('a')))
+	rapid.Check(t, func(t *rapid.T) {
+		samples := rapid.SliceOfN(text, 0, 8).Draw(t, "samples")
+		trained := compression.Train(samples)
+		d, err := compression.Parse(trained.Bytes())
+		if err != nil || d.ID() != trained.ID() {
+			t.Fatalf("a trained dictionary does not parse: %v", err)
+		}
+		for _, document := range append(samples, text.Draw(t, "other"), bytes.Repeat(slices.Concat(samples...), 20)) {
+			roundTrip(t, nil, document)
+			if !bytes.Equal(roundTrip(t, d, document), compression.Pack(trained, document)) {
+				t.Fatalf("a dictionary packs differently once stored")
+			}
+		}
+	})
+}
+
+func TestLikeDocumentsShrink(t *testing.T) {
+	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
+		d, plain, packed := compression.Train(kind(1, 128)), 0, 0
+		for _, document := range kind(2, 500) {
+			plain, packed = plain+len(document), packed+len(roundTrip(t, d, document))
+		}
+		if ratio := float64(plain) / float64(packed); ratio < 2.5 {
+			t.Errorf("%s shrink only %.2f times", name, ratio)
+		}
+		if compression.Train(kind(1, 128)).ID() != d.ID() {
+			t.Errorf("the same %s gave two dictionaries", name)
+		}
+	}
+}
+
+func TestAnotherDictionaryIsRefused(t *testing.T) {
+	packed := compression.Pack(compression.Train(orders(1, 20)), orders(2, 1)[0])
+	if _, err := compression.Unpack(nil, compression.Train(contacts(1, 20)), packed); err == nil {
+		t.Fatal("it was unpacked")
+	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	d := compression.Train(orders(1, 20))
+	f.Add(d.Bytes(), compression.Pack(d, orders(2, 1)[0]))
+	f.Add([]byte{}, compression.Pack(nil, make([]byte, compression.LargeBytes)))
+	f.Fuzz(func(t *testing.T, stored, packed []byte) {
+		d, _ := compression.Parse(stored)
+		if document, err := compression.Unpack(nil, d, packed); err == nil {
+			roundTrip(t, d, document)
+		}
+	})
+}
+
+// BenchmarkPacking sets our dictionary beside zstd's, each trained on the same documents.
+func BenchmarkPacking(b *testing.B) {
+	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
+		samples, documents := kind(1, 128), kind(2, 2000)
+		d := compression.Train(samples)
+		compare(b, name+"/ours", documents,
+			func(document []byte) []byte { return compression.Pack(d, document) },
+			func(packed []byte) ([]byte, error) { return compression.Unpack(nil, d, packed) })
+
+		theirs, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples[16:], History: slices.Concat(samples[:16]...), Offsets: [3]int{1, 4, 8}})
+		if err != nil {
+			b.Fatal(err)
+		}
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderDict(theirs), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderDicts(theirs), zstd.WithDecoderConcurrency(1))
+		compare(b, name+"/zstd", documents,
+			func(document []byte) []byte { return encoder.EncodeAll(document, nil) },
+			func(packed []byte) ([]byte, error) { return decoder.DecodeAll(packed, nil) })
+		b.Run(name+"/train", func(b *testing.B) {
+			for b.Loop() {
+				compression.Train(samples)
+			}
+		})
+	}
+}
+
+func compare(b *testing.B, name string, documents [][]byte, pack func([]byte) []byte, unpack func([]byte) ([]byte, error)) {
+	var packed [][]byte
+	for _, document := range documents {
+		packed = append(packed, pack(document))
+	}
+	b.Run(name+"/pack", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			pack(documents[i%len(documents)])
+		}
+		b.ReportMetric(float64(len(slices.Concat(documents...)))/float64(len(slices.Concat(packed...))), "ratio")
+	})
+	b.Run(name+"/unpack", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			if _, err := unpack(packed[i%len(packed)]); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+// BenchmarkUnpackCold is closer to a node, where other work has pushed a dictionary's tables out of
+// the processor's nearer caches by the time that it is next used.
+func BenchmarkUnpackCold(b *testing.B) {
+	trained := compression.Train(orders(1, 200))
+	var packed [][]byte
+	for _, document := range orders(2, 2000) {
+		packed = append(packed, compression.Pack(trained, document))
+	}
+	copies := make([]*compression.Dictionary, 1000)
+	for i := range copies {
+		copies[i], _ = compression.Parse(trained.Bytes())
+	}
+	for i := 0; b.Loop(); i++ {
+		if _, err := compression.Unpack(nil, copies[i*37%len(copies)], packed[i%len(packed)]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func TestALibrarySharesADictionaryOnlyAmongLikeDocuments(t *testing.T) {
+	var l compression.Library
+	first := l.Improve(nil, orders(1, 200))
+	if first == nil || l.Improve(nil, orders(2, 200)) != first {
+		t.Fatal("like documents did not get the same dictionary")
+	}
+	if l.Improve(first, orders(3, 200)) != nil {
+		t.Error("a dictionary was replaced for nothing")
+	}
+	if other := l.Improve(first, contacts(1, 200)); other == nil || other == first {
+		t.Error("unlike documents got no dictionary of their own")
+	}
+	one, _, _ := l.Parse(first.Bytes())
+	if again, _, _ := l.Parse(bytes.Clone(first.Bytes())); one == nil || again != one {
+		t.Error("a dictionary is in memory twice")
+	}
+}
+
+func TestALibraryKeepsOnlySoManyDictionaries(t *testing.T) {
+	var l compression.Library
+	var handles []*compression.Handle
+	for seed := range uint64(200) {
+		_, handle, err := l.Parse(compression.Train(orders(seed, 2)).Bytes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		handles = append(handles, handle)
+	}
+	if handles[0].Dictionary() != nil || handles[len(handles)-1].Dictionary() == nil {
+		t.Error("of 200 dictionaries, the first should have been dropped and the last kept")
+	}
+}

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// Unsealed returns about how many bytes of memory the changes since the last Seal take.
+func (s *Space) Unsealed() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.open().committed.size
+}
+
+// Unsaved is like Unsealed, for all the changes that the engine does not have yet.
+func (s *Space) Unsaved() (bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.layers {
+		bytes += l.committed.size
+	}
+	return bytes
+}
+
+// Seal makes a checkpoint of what is committed, for Save. It is the writer's to call, between batches.
+func (s *Space) Seal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follow(s.open().index.used)
+}
+
+// follow closes the open layer, and opens another with room for so many keys.
+func (s *Space) follow(keys int) {
+	s.open().closed.Store(true)
+	s.layers = append(s.layers, s.store.newLayer(keys))
+}
+
+// Save returns once all that was sealed before the call is durable. It blocks.
+func (s *Space) Save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.mu.Lock()
+	sealed := slices.Clone(s.layers[:len(s.layers)-1])
+	s.mu.Unlock()
+
+	for _, l := range sealed {
+		s.mu.Lock()
+		order := l.order
+		s.mu.Unlock()
+		if err := s.saved.Save(l.changes(order.all())); err != nil {
+			s.stopCounting()
+			return err
+		}
+		s.mu.Lock()
+		s.saved.ForgetDamage(func(key []byte) bool {
+			_, overwritten := l.get(key, &l.committed)
+			return overwritten
+		})
+		s.dropOldest()
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// stopCounting takes the sealed layers out of the store's count of what is unsaved. They may have to wait long for
+// a repair, and other spaces must not be held up for that.
+func (s *Space) stopCounting() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.layers[:len(s.layers)-1] {
+		s.uncount(l)
+	}
+}
+
+func (s *Space) uncount(l *layer) {
+	if !l.uncounted {
+		l.uncounted = true
+		s.store.unsaved.Add(-int64(l.committed.size))
+	}
+}
+
+func (s *Space) dropOldest() {
+	s.uncount(s.layers[0])
+	s.layers = slices.Delete(s.layers, 0, 1)
+}
+
+// changes describes a sealed layer.
+func (l *layer) changes(keys []ref) engine.Changes {
+	pairs := func(yield func(key, value []byte) bool) {
+		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses overlap.
+		var found [32]struct{ key, value []byte }
+		for some := range slices.Chunk(keys, len(found)) {
+			for i, k := range some {
+				found[i].key, found[i].value = l.keys.bytes(k), l.values.bytes(l.keys.link(k))
+			}
+			for _, pair := range found[:len(some)] {
+				if !yield(pair.key, pair.value) {
+					return
+				}
+			}
+		}
+	}
+	return engine.Changes{Dropped: l.committed.dropped, Pairs: pairs, Bytes: l.committed.size}
+}
+
+// NewBuilder begins contents for Replace.
+func (s *Space) NewBuilder() *segments.Builder { return s.saved.NewBuilder() }
+
+// Replace swaps the space's keys for those of a finished builder, or for none, atomically and durably.
+// It blocks. Nothing may write meanwhile, and what is read meanwhile may be a mixture.
+func (s *Space) Replace(with *segments.Builder) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := s.saved.Replace(with); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follow(0)
+	for len(s.layers) > 1 {
+		s.dropOldest()
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package segments
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// indexPerStep is how many times its tuning.stepBytes a step may look through, since looking is cheaper than moving.
+const indexPerStep = 5
+
+// sweep empties some segments, by going through the index once and rewriting each page that points into them.
+// So segments need not hold keys, and the values that are moved come out in the order of their keys.
+//
+// Nothing new ever points into a victim, so checkpoints may come between the steps. A restart forgets the sweep,
+// and loses nothing by that: the victims are still the emptiest.
+type sweep struct {
+	victims map[uint64]bool
+	// next is a key before which nothing points into them.
+	next []byte
+	// metDamage says that something was left in them because it could not be read.
+	metDamage bool
+}
+
+// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether there may be more.
+// Calls never overlap. After a failure the spaces hold what they did before.
+//
+// It sweeps one space at a time, so that only one has moved values twice on the disk.
+func (st *Store) Compact() (more bool, err error) {
+	c := st.conditions()
+	var neediest *Space
+	var greatest float64
+	for _, s := range st.allSpaces() {
+		if s.tidy() || len(s.damage.suspects(s.current.Load(), false)) > 0 {
+			return true, s.compact(c)
+		}
+		if need := s.current.Load().need(c); need >= 1 && need > greatest && len(s.current.Load().victims(c)) > 0 {
+			neediest, greatest = s, need
+		}
+	}
+	if neediest == nil {
+		return st.scrub(), nil
+	}
+	return true, neediest.compact(c)
+}
+
+// tidy closes the deleted files whose readers have left, and reports whether a sweep is under way.
+func (s *Space) tidy() (sweeping bool) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.closeDeleted()
+	return s.sweep != nil
+}
+
+// compact takes one step of the space's sweep, which it may begin.
+func (s *Space) compact(c conditions) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	from, sw := s.current.Load(), s.sweep
+	if s.sweep = nil; sw == nil {
+		if sw = (&sweep{victims: s.damage.suspects(from, false)}); len(sw.victims) == 0 {
+			sw.victims = from.victims(c)
+		} else {
+			s.store.log.Error("files of the store are damaged; moving what is live out of them", "group", s.id, "files", len(sw.victims))
+		}
+	}
+	if len(sw.remaining(from)) == 0 {
+		return nil
+	}
+	st := step{draft: newDraft(from, from.live < int64(s.store.tuning.largeBytes), s.store.newJob()), sweep: sw, from: from}
+	ended := st.run()
+	if err := s.conclude(st.draft); err != nil {
+		return err
+	}
+	switch left := sw.remaining(st.next); {
+	case len(left) == 0:
+	case ended:
+		s.damage.sweptInVain(left)
+		if !sw.metDamage {
+			s.store.log.Error("a bug in the store: a file is counted as live, but nothing points into it", "file", s.segmentPath(left[0]))
+		}
+	default:
+		s.sweep = sw
+	}
+	return nil
+}
+
+// remaining returns the victims that a version still has.
+func (sw *sweep) remaining(v *version) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sw.victims)), func(number uint64) bool { return !v.has(number) })
+}
+
+func (sw *sweep) moves(p payload) bool { return p.located() && sw.victims[p.location().segment] }
+
+// step is the part of a sweep that makes one version.
+type step struct {
+	*draft
+	sweep *sweep
+	from  *version
+
+	looked, moved           int // bytes of the index, and values
+	baseBuffer, deltaBuffer []byte
+	victims                 windows
+}
+
+// run reports whether it reached the last page.
+func (st *step) run() (ended bool) {
+	pages, most := st.from.pages, st.space.store.tuning.stepBytes
+	i := st.from.pageOf(st.sweep.next)
+	st.next.pages = append(st.next.pages, pages[:i]...)
+	for ; i < len(pages) && st.written < most && st.looked < indexPerStep*most && st.err == nil; i++ {
+		st.clear(pages[i])
+		st.rest()
+	}
+	for _, p := range pages[i:] {
+		st.keep(p)
+	}
+	if i < len(pages) {
+		st.sweep.next = pages[i].low
+	}
+	return i == len(pages)
+}
+
+// clear adds a page to the draft with nothing left in the victims but what cannot be read.
+func (st *step) clear(p page) {
+	sw := st.sweep
+	rewrites := st.underfull() || sw.victims[p.base.at.segment] || p.delta != nil && sw.victims[p.delta.at.segment]
+	var base block
+	delta, err := st.from.peek(p.delta, &st.deltaBuffer)
+	if rewrites = rewrites || delta.holds(sw.moves); err == nil && (rewrites || p.locates) {
+		base, err = st.from.peek(p.base, &st.baseBuffer)
+	}
+	st.looked += len(base) + len(delta)
+	if st.readable(err) && (rewrites || base.holds(sw.moves)) {
+		st.rewrite(p, base, delta, st.move)
+	} else {
+		st.keep(p)
+	}
+}
+
+// move copies a value out of a victim, unless it is damaged.
+func (st *step) move(key []byte, p payload) payload {
+	if !st.sweep.moves(p) || st.err != nil {
+		return p
+	}
+	if st.moved++; st.moved%restEvery == 0 {
+		st.rest()
+	}
+	at := p.location()
+	value, err := st.victims.read(st.from, key, at)
+	if !st.readable(err) {
+		return p
+	}
+	st.release(at)
+	return st.store(key, value)
+}
+
+// readable reports whether a read succeeded. Damage does not end the step.
+func (st *step) readable(err error) bool {
+	if errors.Is(err, engine.ErrDamaged) {
+		st.sweep.metDamage = true
+	} else {
+		st.check(err)
+	}
+	return err == nil
+}

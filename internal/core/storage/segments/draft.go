@@ -1,0 +1,258 @@
+package segments
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// draft is the next version of a space while it is being written. It is given the pages in order, each either
+// kept or as keys to be made into new bases. It keeps the first error, and does nothing after one.
+type draft struct {
+	space *Space
+	next  *version
+	err   error
+	// rest lets the job yield to clients.
+	rest func()
+
+	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
+	// next. Kept apart, the short-lived leave segments that empty by themselves.
+	values, bases, deltas *stream
+	created               []uint64 // segments
+	written               int      // bytes
+	// replaced are the blocks that the next version will not have.
+	replaced []*handle
+
+	// pending has the keys from low on that are not yet in a page. hot says that readers were using their last page.
+	pending blockWriter
+	low     []byte
+	hot     bool
+
+	payload, cutBuffer []byte
+}
+
+// newDraft begins a version with another's segments and no pages. A small one goes into a single segment.
+func newDraft(from *version, small bool, rest func()) *draft {
+	s := from.space
+	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true}}
+	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
+	if small {
+		d.values, d.deltas = d.bases, d.bases
+	}
+	return d
+}
+
+func (d *draft) check(err error) { d.err = cmp.Or(d.err, err) }
+
+func (d *draft) write(to *stream, data []byte) location {
+	if to.size >= segmentBytes {
+		d.endSegment(to)
+	}
+	if d.err == nil && to.files == nil {
+		d.err = to.begin()
+		d.created = append(d.created, to.segment)
+	}
+	if d.err != nil {
+		return location{}
+	}
+	at, err := to.append(data)
+	d.check(err)
+	d.written += len(data)
+	return at
+}
+
+// endSegment adds a stream's segment to the version. All of it is live, since a draft writes each key only once.
+func (d *draft) endSegment(s *stream) {
+	if s.files == nil || d.err != nil {
+		return
+	}
+	if d.err = s.end(); d.err == nil {
+		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.sum, mirrored: s.mirrored}
+		if opened.file, d.err = d.space.openSegment(s.segment); d.err == nil {
+			d.next.segments[s.segment] = opened
+		}
+	}
+}
+
+// store returns a payload for a key's value, or for a deletion if that is nil. It lasts until the next call.
+//
+// A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no other
+// replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
+func (d *draft) store(key, value []byte) payload {
+	switch {
+	case value == nil:
+		return nil
+	case len(value) <= mostInlineBytes:
+		d.payload = append(append(d.payload[:0], 0), value...)
+	case len(key) <= sectionBytes:
+		d.payload = d.write(d.deltas, value).appendTo(d.payload[:0])
+	default:
+		d.payload = d.write(d.values, value).appendTo(d.payload[:0])
+	}
+	return d.payload
+}
+
+// release counts what lies at a location as dead.
+func (d *draft) release(at location) {
+	s := d.next.segments[at.segment]
+	if s.live -= int64(at.size); s.live < 0 && d.err == nil {
+		d.err = fmt.Errorf("a bug in the store: the count of live bytes in %s fell to %d", d.space.segmentPath(at.segment), s.live)
+	}
+	d.next.segments[at.segment] = s
+}
+
+func (d *draft) releaseValue(p payload) {
+	if p.located() {
+		d.release(p.location())
+	}
+}
+
+func (d *draft) releaseBlock(h *handle) {
+	if h != nil {
+		d.release(h.at)
+		d.replaced = append(d.replaced, h)
+	}
+}
+
+// writeBlock puts the block in the cache too if readers would otherwise have to read it back.
+func (d *draft) writeBlock(to *stream, b block, hot bool) *handle {
+	h := &handle{at: d.write(to, b)}
+	if hot && d.err == nil {
+		h.touch()
+		d.space.store.cache.admit(h, bytes.Clone(b))
+	}
+	return h
+}
+
+// keep adds a page as it is.
+func (d *draft) keep(p page) {
+	d.endPage()
+	d.next.pages = append(d.next.pages, p)
+}
+
+// rewrite adds the keys of a page's blocks, each with what keep makes of its payload.
+func (d *draft) rewrite(p page, base, delta block, keep func(key []byte, p payload) payload) {
+	if d.pending.size() == 0 {
+		d.low, d.hot = p.low, false
+	}
+	d.hot = d.hot || p.base.resident() != nil
+	d.releaseBlock(p.base)
+	d.releaseBlock(p.delta)
+	var keys overlay
+	for keys.seek(base, delta, nil); keys.skipDeleted(); keys.next() {
+		d.add(keys.at.key, keep(keys.at.key, keys.at.payload))
+	}
+	if !d.underfull() {
+		d.endPage()
+	}
+}
+
+// add adds a key to the pending page. When that is too large, two thirds of it are split off, so that both have room to grow.
+func (d *draft) add(key []byte, p payload) {
+	d.pending.add(key, p)
+	if tuning, runs := d.space.store.tuning, len(d.pending.offsets); d.pending.size() > tuning.pageBytes && runs >= tuning.pageRuns {
+		base, separator := d.pending.cut(runs*2/3, d.cutBuffer)
+		d.addPage(base)
+		d.low, d.cutBuffer = separator, base
+	}
+}
+
+// underfull reports whether some keys are pending that are too few for a page. The next page should be rewritten with them.
+func (d *draft) underfull() bool {
+	return d.pending.size() > 0 && d.pending.size() < d.space.store.tuning.pageBytes/6
+}
+
+func (d *draft) endPage() {
+	if d.pending.size() > 0 {
+		d.addPage(d.pending.finish())
+	}
+}
+
+func (d *draft) addPage(base block) {
+	d.next.pages = append(d.next.pages, page{low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located)})
+	d.rest()
+}
+
+// finish makes the contents of the new segments durable, and the version ready to commit.
+func (d *draft) finish() error {
+	d.endPage()
+	for _, s := range []*stream{d.values, d.bases, d.deltas} {
+		d.endSegment(s)
+	}
+	if len(d.next.pages) == 0 {
+		d.keep(page{})
+	}
+	d.next.pages[0].low = nil
+	maps.DeleteFunc(d.next.segments, func(_ uint64, s segment) bool { return s.live == 0 })
+	d.next.complete()
+	return d.err
+}
+
+// discard removes the segments of a draft that no manifest names.
+func (d *draft) discard() (err error) {
+	for _, s := range []*stream{d.values, d.bases, d.deltas} {
+		if s.files != nil {
+			_ = s.close() // its contents no longer matter
+		}
+	}
+	for _, number := range d.created {
+		if file := d.next.segments[number].file; file != nil {
+			_ = file.Close() // it was only read
+		}
+		err = errors.Join(err, d.space.removeSegment(number, true))
+	}
+	d.created = nil
+	return err
+}
+
+// Builder writes a space's next contents, on one goroutine at a time. It keeps the first error.
+type Builder struct {
+	*draft
+	// damaged are the segments with a value that was given as damaged.
+	damaged map[uint64]bool
+	// unindexed is where Replace keeps the segments of a lost manifest, if anywhere.
+	unindexed string
+}
+
+// Set copies a key, which must be greater than the last, and its value.
+func (b *Builder) Set(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	b.add(key, b.store(key, value))
+}
+
+// SetDamaged is Set for a value of which only the checksum is left, and perhaps remains. Reads of it fail until it is repaired.
+// It writes the remains in the value's place, or zeros, so that it is damaged here just as it was before.
+func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
+	stored := make([]byte, sum.Size)
+	copy(stored, remains)
+	at := b.write(b.values, stored)
+	at.crc = sum.CRC
+	b.damaged[at.segment] = true
+	b.add(key, at.appendTo(nil))
+}
+
+// Finish comes before Replace. It spoils the checksums of the files with damaged values, so
+// that the scrub of every later start finds them.
+func (b *Builder) Finish() error {
+	if err := b.finish(); err != nil {
+		return err
+	}
+	for number := range b.damaged {
+		s := b.next.segments[number]
+		s.sum++
+		b.next.segments[number] = s
+	}
+	return nil
+}
+
+// Pause ends a run of calls to Set, and returns the first error so far.
+func (b *Builder) Pause() error { return b.err }
+
+// Discard removes what was written, in place of Replace or after one that failed.
+func (b *Builder) Discard() error { return b.discard() }

@@ -1,0 +1,140 @@
+package segments
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// cachedPages is how many of the pages that an iterator opens may enter the cache. A list needs no more, and a
+// scan of a whole table would displace what is read often.
+const cachedPages = 2
+
+// Iterator goes through a range in either direction, on one goroutine. It starts at no key. Each move
+// reports whether it has reached a key, and Next and Prev may be called only from a key.
+type Iterator struct {
+	version *version
+	within  engine.Range
+	err     error
+
+	opened      int // pages
+	page        int
+	base, delta block
+	keys        overlay
+
+	baseBuffer, deltaBuffer []byte
+	values                  windows
+}
+
+var iterators = sync.Pool{New: func() any { return new(Iterator) }}
+
+// Iterate implements Reader.
+func (v *version) Iterate(within engine.Range) (*Iterator, error) {
+	if v.unreadable != nil {
+		return nil, v.unreadable
+	}
+	v.readers.Add(1)
+	it := iterators.Get().(*Iterator)
+	it.version, it.within, it.err, it.opened, it.page = v, within, nil, 0, -1
+	return it, nil
+}
+
+func (it *Iterator) open(page int) bool {
+	if page != it.page && it.err == nil {
+		it.page = page
+		it.opened++
+		it.base = it.load(it.version.pages[page].base, &it.baseBuffer)
+		it.delta = it.load(it.version.pages[page].delta, &it.deltaBuffer)
+		if d, ok := errors.AsType[*engine.Damage](it.err); ok {
+			d.PageEnd = it.version.span(page).End
+		}
+	}
+	return it.err == nil
+}
+
+func (it *Iterator) load(h *handle, buffer *[]byte) (b block) {
+	if it.err == nil && it.opened <= cachedPages {
+		b, it.err = it.version.fetch(h)
+	} else if it.err == nil {
+		b, it.err = it.version.peek(h, buffer)
+	}
+	return b
+}
+
+// First moves to the first key of the range.
+func (it *Iterator) First() bool { return it.SeekGE(it.within.Start) }
+
+// Last moves to its last key.
+func (it *Iterator) Last() bool { return it.SeekLT(it.within.End) }
+
+// SeekGE moves to the first key that is not less than this one.
+func (it *Iterator) SeekGE(key []byte) bool {
+	key = bytes.Clone(slices.MaxFunc([][]byte{key, it.within.Start}, bytes.Compare)) // it may be the iterator's own
+	if !it.open(it.version.pageOf(key)) {
+		return false
+	}
+	it.keys.seek(it.base, it.delta, key)
+	return it.settle()
+}
+
+func (it *Iterator) Next() bool {
+	it.keys.next()
+	return it.settle()
+}
+
+// settle moves on to the first key that has a value.
+func (it *Iterator) settle() bool {
+	for pages := it.version.pages; !it.keys.skipDeleted(); it.keys.seek(it.base, it.delta, nil) {
+		if next := it.page + 1; next == len(pages) || bytes.Compare(pages[next].low, it.within.End) >= 0 || !it.open(next) {
+			return false
+		}
+	}
+	return bytes.Compare(it.Key(), it.within.End) < 0
+}
+
+// Prev costs a search within the page, since a block can only be decoded forward.
+func (it *Iterator) Prev() bool { return it.SeekLT(it.Key()) }
+
+// SeekLT moves to the last key that is less than this one.
+func (it *Iterator) SeekLT(bound []byte) bool {
+	bound = slices.MinFunc([][]byte{bound, it.within.End}, bytes.Compare)
+	for page := it.version.pageOf(bound); it.open(page); {
+		key := slices.MaxFunc([][]byte{it.base.keyBefore(bound), it.delta.keyBefore(bound)}, bytes.Compare)
+		if key == nil && bytes.Compare(it.version.pages[page].low, it.within.Start) > 0 {
+			page--
+			continue
+		}
+		if key == nil || bytes.Compare(key, it.within.Start) < 0 {
+			break
+		}
+		if it.keys.seek(it.base, it.delta, key); !it.keys.at.payload.deleted() {
+			return true
+		}
+		bound = key
+	}
+	return false
+}
+
+// Key lends its bytes until the next move, as does Value.
+func (it *Iterator) Key() []byte { return it.keys.at.key }
+
+func (it *Iterator) Value() ([]byte, error) {
+	if p := it.keys.at.payload; p.inline() {
+		return p[1:], nil
+	}
+	return it.values.read(it.version, it.Key(), it.keys.at.payload.location())
+}
+
+// Error tells a move that failed from one that reached the end.
+func (it *Iterator) Error() error { return it.err }
+
+func (it *Iterator) Close() error {
+	it.version.Close()
+	it.version, it.base, it.delta = nil, nil, nil
+	it.values.reset()
+	iterators.Put(it)
+	return nil
+}

@@ -1,0 +1,173 @@
+package segments
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// A section is the keys that start with the same few bytes: one table of one replica. A large section's
+// values end their segment. So a log has segments to itself, which trimming empties whole and nothing ever copies.
+const sectionBytes = 4
+
+// restEvery is how many keys a job may handle without asking whether it should rest.
+const restEvery = 64
+
+// checkpoint applies changes to a version, page by page.
+type checkpoint struct {
+	*draft
+	from    *version
+	dropped []engine.Range // those that do not end before the current page
+
+	changes, survivors, delta blockWriter
+	keys                      overlay
+	baseBuffer, deltaBuffer   []byte
+}
+
+// Save makes changes atomically and durably.
+func (s *Space) Save(changes engine.Changes) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.save(changes)
+}
+
+func (s *Space) save(changes engine.Changes) error {
+	from, large := s.current.Load(), s.store.tuning.largeBytes
+	if from.unreadable != nil {
+		return from.unreadable
+	}
+	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
+
+	from.readAhead(changes)
+
+	var page, count int
+	var section []byte
+	for key, value := range changes.Pairs {
+		for ; page+1 < len(from.pages) && bytes.Compare(key, from.pages[page+1].low) >= 0; page++ {
+			c.revise(page)
+		}
+		if next := key[:min(len(key), sectionBytes)]; !bytes.Equal(next, section) {
+			if section = next; c.values.size >= large {
+				c.endSegment(c.values)
+			}
+		}
+		c.changes.add(key, c.store(key, value))
+		if count++; count%restEvery == 0 {
+			c.rest()
+		}
+	}
+	for ; page < len(from.pages); page++ {
+		c.revise(page)
+	}
+	return s.conclude(c.draft)
+}
+
+// readAhead has the kernel start reading all the blocks that a checkpoint will need and that are not in memory. The
+// checkpoint would otherwise wait for a thousand of them one after another, on a disk that can read dozens at once.
+func (v *version) readAhead(changes engine.Changes) {
+	var end []byte // of the last page that was asked for
+	for key := range changes.Pairs {
+		if bytes.Compare(key, end) >= 0 {
+			i := v.pageOf(key)
+			v.prefetch(v.pages[i].delta)
+			if end = v.span(i).End; v.pages[i].locates {
+				v.prefetch(v.pages[i].base)
+			}
+		}
+	}
+}
+
+// prefetch takes a handle that may be nil. It is only a hint, so a failure is left for the read to meet.
+func (v *version) prefetch(h *handle) {
+	if h != nil && h.resident() == nil {
+		if f, open := v.segments[h.at.segment].file.(vfs.File); open {
+			_ = f.Prefetch(int64(h.at.offset), int64(h.at.size))
+		}
+	}
+}
+
+// revise adds a page to the draft, with the changes that have been gathered for it.
+//
+// It writes a new delta as long as all the page's deltas together have cost less than its base. Nobody knows how
+// much a page will be changed, but by that rule it never costs more than twice what foresight would have.
+func (c *checkpoint) revise(index int) {
+	p, changes := c.from.pages[index], c.changes.finish()
+	drops := c.dropsFrom(c.from.span(index))
+	rewrites := drops || c.underfull() || p.base == nil
+	if changes == nil && !rewrites {
+		c.keep(p)
+		return
+	}
+	delta, err := c.from.peek(p.delta, &c.deltaBuffer)
+	c.check(err)
+	rewrites = rewrites || int(p.spent)+len(delta)+len(changes) >= int(p.base.at.size)
+
+	// A base whose values are all inline has none to release. So pages of idempotency records are seldom read.
+	var base block
+	deletes := changes.holds(payload.deleted)
+	if rewrites || p.locates || deletes {
+		base, err = c.from.peek(p.base, &c.baseBuffer)
+		c.check(err)
+	}
+	if c.err != nil {
+		return
+	}
+	if drops {
+		base, delta = c.drop(base, delta), nil
+	}
+	// A deletion is shorter than the entry that it hides, so a page that has lost all its keys would never reach the rule
+	// above. It would count as live for ever, and every list would have to go through it.
+	if delta = c.amend(base, delta, changes); rewrites || deletes && 2*delta.deletions() > (base.runs()-1)*runLength {
+		c.rewrite(p, base, delta, func(_ []byte, p payload) payload { return p })
+	} else {
+		c.releaseBlock(p.delta)
+		p.delta, p.spent = c.writeBlock(c.deltas, delta, p.base.resident() != nil || p.delta.resident() != nil), p.spent+uint32(len(delta))
+		c.keep(p)
+	}
+	c.rest()
+}
+
+// dropsFrom reports whether a dropped range reaches into a page. It is asked of the pages in order.
+func (c *checkpoint) dropsFrom(span engine.Range) bool {
+	c.dropped = notBefore(c.dropped, span.Start)
+	return len(c.dropped) > 0 && c.dropped[0].Overlaps(span)
+}
+
+// notBefore returns the ranges that end after a key.
+func notBefore(ranges []engine.Range, key []byte) []engine.Range {
+	for len(ranges) > 0 && bytes.Compare(ranges[0].End, key) <= 0 {
+		ranges = ranges[1:]
+	}
+	return ranges
+}
+
+// drop returns what the dropped ranges leave of a page, and releases the other values.
+func (c *checkpoint) drop(base, delta block) block {
+	ranges := c.dropped
+	for c.keys.seek(base, delta, nil); c.keys.skipDeleted(); c.keys.next() {
+		at := c.keys.at
+		if ranges = notBefore(ranges, at.key); len(ranges) > 0 && ranges[0].Contains(at.key) {
+			c.releaseValue(at.payload)
+		} else {
+			c.survivors.add(at.key, at.payload)
+		}
+	}
+	return c.survivors.finish()
+}
+
+// amend returns a delta with the changes in it, and releases the values that they overwrite. If the delta
+// has a key, then the base's value for that key was released when the delta first got it.
+func (c *checkpoint) amend(base, delta, changes block) block {
+	for c.keys.seek(delta, changes, nil); c.keys.at != nil; c.keys.next() {
+		at := c.keys.at
+		if c.keys.hides {
+			c.releaseValue(c.keys.older.payload)
+		} else if at == &c.keys.newer {
+			overwritten, _ := base.find(at.key)
+			c.releaseValue(overwritten)
+		}
+		c.delta.add(at.key, at.payload)
+	}
+	return c.delta.finish()
+}

@@ -1,0 +1,174 @@
+package segments
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// segment is a file of values and blocks, as one version sees it. It has no keys, no checksums and no framing
+// of its own: only the index says what is where.
+type segment struct {
+	file       file
+	size, live int64
+	// made is in seconds since 1970.
+	made int64
+	// sum is of the whole file, for scrub.go.
+	sum uint32
+	// mirrored says that a second file has the same bytes.
+	mirrored bool
+}
+
+// file is a segment that can be read.
+type file interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// unopened is a file that is opened for each read: a mirror, or a segment that could not be opened at the start.
+type unopened struct {
+	fs   vfs.FS
+	path string
+}
+
+func (u unopened) ReadAt(buffer []byte, offset int64) (int, error) {
+	f, err := u.fs.Open(u.path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.ReadAt(buffer, offset)
+}
+
+func (unopened) Close() error { return nil }
+
+// mirror reads a segment's second file, also once that has been deleted.
+type mirror struct {
+	unopened
+	space   *Space
+	segment uint64
+}
+
+func (s *Space) mirrorOf(segment uint64) mirror {
+	return mirror{unopened{s.store.fs, s.segmentPath(segment) + mirrorSuffix}, s, segment}
+}
+
+// ReadAt tries the path first, so that a deletion cannot come between the two tries unseen.
+func (m mirror) ReadAt(buffer []byte, offset int64) (int, error) {
+	n, err := m.unopened.ReadAt(buffer, offset)
+	if kept, deleted := m.space.deletedMirrors.Load(m.segment); deleted && n < len(buffer) {
+		return kept.(file).ReadAt(buffer, offset)
+	}
+	return n, err
+}
+
+// keepOpen must be called before the file is deleted. One that cannot be opened was of no use to readers anyway.
+func (m mirror) keepOpen() {
+	if f, err := m.fs.Open(m.path); err == nil {
+		m.space.deletedMirrors.Store(m.segment, f)
+	}
+}
+
+// errUnlisted is a bug, and no damage: both the index and the manifest have passed their checksums.
+var errUnlisted = errors.New("the index points into a segment that the manifest does not list")
+
+// read returns a key's value, or a block if the key is nil, in the buffer if that is large enough.
+func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
+	seg := v.segments[at.segment]
+	if seg.file == nil {
+		return nil, fmt.Errorf("%w: %s", errUnlisted, v.space.segmentPath(at.segment))
+	}
+	if cap(buffer) < int(at.size) {
+		buffer = make([]byte, at.size)
+	}
+	buffer = buffer[:at.size]
+	err := readChecked(seg.file, at, buffer)
+	if err == nil {
+		return buffer, nil
+	}
+	v.space.damage.suspect(at.segment)
+	var remains []byte
+	if errors.Is(err, engine.ErrChecksum) {
+		remains = slices.Clone(buffer)
+	}
+	if seg.mirrored {
+		mirrorErr := readChecked(v.space.mirrorOf(at.segment), at, buffer)
+		if mirrorErr == nil {
+			return buffer, nil
+		}
+		err = fmt.Errorf("%w, and in its mirror %w", err, mirrorErr)
+	}
+	return nil, v.damaged(key, at, remains, err)
+}
+
+func readChecked(from file, at location, buffer []byte) error {
+	if n, err := from.ReadAt(buffer, int64(at.offset)); n < len(buffer) {
+		return fmt.Errorf("reading the %d bytes at %d: %w", at.size, at.offset, err)
+	}
+	if !at.holds(buffer) {
+		return fmt.Errorf("the %d bytes at %d: %w", at.size, at.offset, engine.ErrChecksum)
+	}
+	return nil
+}
+
+func (at location) checksum() engine.Checksum { return engine.Checksum{Size: at.size, CRC: at.crc} }
+func (at location) holds(data []byte) bool    { return engine.ChecksumOf(data) == at.checksum() }
+
+// How much is read ahead in a segment: little at first, and twice as much each time that it proves of use.
+const (
+	firstWindowBytes = 2 << 10
+	mostWindowBytes  = 32 << 10
+)
+
+// windows read ahead for whoever goes through keys in order. Neighbouring keys' values may lie in many
+// segments, but within each they are in the order of their keys.
+type windows [64]window
+
+type window struct {
+	segment uint64
+	offset  int
+	data    []byte
+}
+
+// read returns a key's value, which lasts until the next read. After any failure it reads the value
+// by itself, since a bad sector beside it must not cost it.
+func (ws *windows) read(v *version, key []byte, at location) ([]byte, error) {
+	if value := ws[at.segment%uint64(len(ws))].reach(v, at); value != nil && at.holds(value) {
+		return value, nil
+	}
+	return v.read(key, at, nil)
+}
+
+// reach moves the window over a location if need be, and returns the bytes there unchecked, or nil.
+func (w *window) reach(v *version, at location) []byte {
+	into, same, length := int(at.offset)-w.offset, w.segment == at.segment, int(at.size)
+	if same && into >= 0 && into+length <= len(w.data) {
+		return w.data[into : into+length]
+	}
+	seg := v.segments[at.segment]
+	if length > mostWindowBytes || seg.file == nil {
+		return nil
+	}
+	size := firstWindowBytes
+	if same && into >= 0 && into < 2*len(w.data) {
+		size = min(2*len(w.data), mostWindowBytes)
+	}
+	size = max(length, min(size, int(seg.size)-int(at.offset)))
+	*w = window{offset: int(at.offset), data: slices.Grow(w.data[:0], size)[:size]}
+	if n, _ := seg.file.ReadAt(w.data, int64(at.offset)); n < size {
+		return nil
+	}
+	w.segment = at.segment
+	return w.data[:length]
+}
+
+// reset readies the windows for another space.
+func (ws *windows) reset() {
+	for i := range ws {
+		ws[i].segment = 0
+	}
+}

@@ -1,0 +1,132 @@
+package segments
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// version is a space between two changes.
+type version struct {
+	space *Space
+	// pages are in order. There is at least one, and the first has no lower bound.
+	pages    []page
+	segments map[uint64]segment
+	// size and live are the sums over the segments.
+	size, live int64
+	// mirroredLive is the part of live that is on the disk twice.
+	mirroredLive int64
+	// unreadable is set if neither manifest could be read. Nothing is then known of what the space holds.
+	unreadable error
+	// readers keep the version's files open.
+	readers atomic.Int64
+}
+
+// page has the keys from its low bound up to the next page's.
+type page struct {
+	low []byte
+	// base is nil only in an empty space, and deletes nothing. delta may be nil.
+	base, delta *handle
+	// spent is how many bytes of deltas have been written since the base was.
+	spent uint32
+	// locates says that some of the base's values are not inline.
+	locates bool
+}
+
+func emptyVersion(s *Space) *version {
+	return &version{space: s, pages: []page{{}}, segments: map[uint64]segment{}}
+}
+
+func (v *version) empty() bool { return v.pages[0].base == nil && v.unreadable == nil }
+
+func (v *version) has(segment uint64) bool { return v.segments[segment].file != nil }
+
+// complete readies a version for readers. It puts the pages' bounds side by side, since every read searches them.
+func (v *version) complete() {
+	size := 0
+	for _, p := range v.pages {
+		size += len(p.low)
+	}
+	bounds := make([]byte, 0, size)
+	for i, p := range v.pages {
+		bounds = append(bounds, p.low...)
+		v.pages[i].low = bounds[len(bounds)-len(p.low):]
+	}
+	for _, s := range v.segments {
+		v.size, v.live = v.size+s.size, v.live+s.live
+		if s.mirrored {
+			v.mirroredLive += s.live
+		}
+	}
+}
+
+// pageOf returns the index of the page that would have a key.
+func (v *version) pageOf(key []byte) int {
+	low, high := 1, len(v.pages)
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(v.pages[middle].low, key) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low - 1
+}
+
+// span returns the keys that belong to a page.
+func (v *version) span(page int) engine.Range {
+	if page+1 < len(v.pages) {
+		return engine.Range{Start: v.pages[page].low, End: v.pages[page+1].low}
+	}
+	return engine.Range{Start: v.pages[page].low, End: v.space.id.Span().End}
+}
+
+// fetch returns a block for a reader, and keeps it in the cache. The handle may be nil.
+func (v *version) fetch(h *handle) (block, error) {
+	if h == nil {
+		return nil, nil
+	}
+	if b := h.resident(); b != nil {
+		h.touch()
+		return b, nil
+	}
+	b, err := v.read(nil, h.at, nil)
+	if err == nil {
+		v.space.store.cache.admit(h, b)
+	}
+	return b, err
+}
+
+// peek returns a block for one who is passing through, and leaves the cache as it is. It may use and
+// replace the buffer. The handle may be nil.
+func (v *version) peek(h *handle, buffer *[]byte) (b block, err error) {
+	if b = h.resident(); b != nil || h == nil {
+		return b, nil
+	}
+	*buffer, err = v.read(nil, h.at, *buffer)
+	return *buffer, err
+}
+
+// Get implements Reader.
+func (v *version) Get(key, buffer []byte) ([]byte, error) {
+	p := &v.pages[v.pageOf(key)]
+	for _, h := range [...]*handle{p.delta, p.base} {
+		b, err := v.fetch(h)
+		if err != nil {
+			return nil, err
+		}
+		switch payload, found := b.find(key); {
+		case payload.located():
+			return v.read(key, payload.location(), buffer)
+		case payload.inline():
+			return engine.Copy(buffer, payload[1:]), nil
+		case found:
+			return nil, nil
+		}
+	}
+	return nil, v.unreadable
+}
+
+// Close ends a view. The files are closed later, off the loop, since closing a deleted one frees its blocks.
+func (v *version) Close() { v.readers.Add(-1) }

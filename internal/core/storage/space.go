@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// Reader is a Space, a Batch or a Snapshot.
+type Reader interface {
+	// Get returns a key's value, which may be kept but not changed, or nil.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys from start up to end, as they are at one moment, until visit returns
+	// false. It must copy what it keeps.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Space is one copy's part of a store. It has one writer, and is read from any goroutine.
+type Space struct {
+	store *Store
+	saved *segments.Space
+
+	// mu is held only for work in memory, never while the engine is called.
+	mu     sync.Mutex
+	layers []*layer // oldest first; all but the last are sealed
+	// saving is held while the saved keys are changed.
+	saving sync.Mutex
+}
+
+// Store returns the store that the space is in.
+func (s *Space) Store() *Store { return s.store }
+
+func (s *Space) open() *layer { return s.layers[len(s.layers)-1] }
+
+// progress says which of a layer's marks a reader goes by.
+type progress func(*layer) *mark
+
+func committed(l *layer) *mark { return &l.committed }
+func written(l *layer) *mark   { return &l.written }
+
+// Get implements Reader, as does Scan.
+func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key) }
+
+func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.scan(committed, start, end, visit)
+}
+
+// get may find in the engine a value that was set after it looked at the layers. That is no less true.
+func (s *Space) get(at progress, key []byte) ([]byte, error) {
+	if value, decided := s.getUnsaved(at, key); decided {
+		return value, nil
+	}
+	return s.saved.Get(key, nil)
+}
+
+// getUnsaved returns a key's value if the layers decide it.
+func (s *Space) getUnsaved(at progress, key []byte) (value []byte, decided bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range slices.Backward(s.layers) {
+		if value, decided := l.get(key, at(l)); decided {
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+func orEmpty(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+// Batch is the writer's side of a space. Until Commit, it alone reads what it has written.
+type Batch struct{ space *Space }
+
+// Batch begins one. If it is not committed, the space must not be written again before Replace.
+func (s *Space) Batch() Batch { return Batch{s} }
+
+// Get implements Reader, as does Scan.
+func (b Batch) Get(key []byte) ([]byte, error) { return b.space.get(written, key) }
+
+func (b Batch) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return b.space.scan(written, start, end, visit)
+}
+
+// Set copies the key and the value.
+func (b Batch) Set(key, value []byte) { b.set(key, orEmpty(value)) }
+
+// Delete removes a key, if it is there.
+func (b Batch) Delete(key []byte) { b.set(key, nil) }
+
+func (b Batch) set(key, value []byte) {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	b.space.open().set(key, value)
+}
+
+// DeleteRange removes the keys from start up to end.
+func (b Batch) DeleteRange(start, end []byte) {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	if bytes.Compare(start, end) < 0 {
+		b.space.open().deleteRange(start, end)
+	}
+}
+
+// Size returns about how many bytes of memory the batch's changes take.
+func (b Batch) Size() int {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	l := b.space.open()
+	return l.written.size - l.committed.size
+}
+
+// Commit shows the batch to all readers.
+func (b Batch) Commit() {
+	b.space.mu.Lock()
+	defer b.space.mu.Unlock()
+	l := b.space.open()
+	b.space.store.unsaved.Add(int64(l.written.size - l.committed.size))
+	l.committed = l.written
+}

@@ -1,0 +1,37 @@
+package storage
+
+import (
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// Store is what a node's spaces share. Its methods are safe from any goroutine.
+type Store struct {
+	engine *segments.Store
+	seed   uint64
+
+	unsaved atomic.Int64
+}
+
+// NewStore takes an open engine that nothing else writes. The seed is random, so that nobody can
+// choose keys whose hashes collide.
+func NewStore(e *segments.Store, seed uint64) *Store {
+	return &Store{engine: e, seed: seed}
+}
+
+// Space returns a space, of which no other with this ID may be in use.
+func (s *Store) Space(id engine.SpaceID) *Space {
+	return &Space{store: s, saved: s.engine.Space(id), layers: []*layer{s.newLayer(0)}}
+}
+
+func (s *Store) newLayer(keys int) *layer {
+	return &layer{index: newIndex(keys), seed: s.seed}
+}
+
+// Engine returns what lies beneath the layers.
+func (s *Store) Engine() *segments.Store { return s.engine }
+
+// Unsaved returns about how many bytes of memory all the spaces' layers take.
+func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }

@@ -1,0 +1,16 @@
+# Runs after buf.gen.yaml, and adds UnmarshalVTUnsafe, whose strings and bytes point into its input.
+# List every package that is decoded so, and those whose messages it contains: a message without the
+# method is silently decoded by reflection.
+version: v2
+inputs:
+  - directory: .
+    paths:
+      - internal/core/call
+      - internal/core/shard/mirror
+      - internal/core/shard/ownership
+      - internal/core/shard
+      - proto
+plugins:
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone
