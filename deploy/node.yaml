@@ -2,7 +2,7 @@
 
 # This machine.
 name: east-0
-zone: a # a shard's three copies go to different zones, where there are three
+zone: a # a shard's three replicas go to different zones, where there are three
 peer: 10.0.1.10:7102 # the addresses that others dial
 http: 10.0.1.10:7100
 grpc: 10.0.1.10:7101

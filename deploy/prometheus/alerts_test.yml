@@ -142,7 +142,7 @@ tests:
           - exp_labels: {severity: ticket, site: west}
             exp_annotations: {summary: "west does not reach the witness. A cut would now stop its writes.", runbook: docs/runbooks/witness-gone.md}
 
-  - name: copies wait for disks that are lost, and a shard halts
+  - name: replicas wait for disks that are lost, and a shard halts
     interval: 1m
     input_series:
       - {series: 'homeport_ready{site="east",instance="e0"}', values: 1 0x30}
