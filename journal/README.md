@@ -140,31 +140,39 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ## Old words and new
 
 The project once coined many words of its own. The entries keep them, while the code and the documents now use the standard terms.
+Names in the API, the flags, the metrics and on disk did not change, so `far`, `copies`, `ruler` and `mark` are still found there.
 
 | In the journal | Now |
 |---|---|
 | account (of a shard) | shard state |
-| accuse | request a vote |
+| accuse, accusation | request a vote, vote request |
 | atlas | topology |
 | chart | cluster map |
 | charter | lease record |
 | comfort | latency target |
-| convener | bootstrapper |
-| copy | replica |
-| cut (an offset in a log) | fork offset |
-| doubt | epoch bump |
+| convener, convene | bootstrapper, bootstrap |
+| copy (of a shard or a group) | replica |
+| crowd | active streams |
+| crumb | small frame |
+| cut (an offset in a log) | fork offset. A broken link is still a cut |
+| doubt (of the lease) | epoch bump |
+| doubt (of a Raft group) | suspected loss |
 | era | recovery generation |
 | far | remote |
+| floor (of the lease) | last deposed term |
+| floor (of a Raft group that recovers) | best log |
+| intake | step queue |
 | keyspace | storage |
-| layer (of the store) | memtable |
-| life | boot ID |
-| mark | lag probe, cursor or restart ID, according to the context |
+| lane (in admission) | turn queue. A class of connection between nodes is still a lane |
+| layer | memtable |
+| life | boot, or boot ID for its number |
+| mark | lag probe (in the mirror), restart ID (in a Raft group), cursor (in a memtable) or tag (in compression) |
 | meet | reconcile |
-| moment | read view |
-| packing | compression |
+| moment (of a store) | read view |
+| packing, pack, unpack | compression, compress, decompress |
 | patience | timeout |
 | payer | quota account |
-| presence | continuous uptime |
+| presence; present, absent | continuous uptime; with it, without it |
 | pulse | heartbeat |
 | receipt | idempotency record |
 | reign | failover term |
@@ -173,6 +181,7 @@ The project once coined many words of its own. The entries keep them, while the 
 | roster | membership |
 | ruler | survivor |
 | sieve | Bloom filter |
+| spell | unfrozen period |
 | steward | controller |
 | trust | credential lease |
 | twin | peer shard |
