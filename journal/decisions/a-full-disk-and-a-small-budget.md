@@ -2,7 +2,7 @@
 
 2027-01-04
 
-> Partly superseded by [The store](the-store.md): our own store replaced Pebble, so the figures for its memory and compactions no longer apply.
+> Partly superseded by [The store](the-store.md): our own store replaced Pebble, so the figures for its memory and compactions no longer apply. A damaged store is [no longer set aside](repair-never-destroys.md).
 
 Two limits that had been stated and never tried.
 
