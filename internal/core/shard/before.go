@@ -109,15 +109,6 @@ func (s *Shard) Delivered(offset uint64) {
 	}
 }
 
-// deliver raises the undo floor to what the other region has: no cut can fall below that. The state
-// is not stored for this alone, since it happens a hundred times a second.
-func (c *change) deliver(term, offset uint64) {
-	if a := c.account; term == a.Term && a.Readable() && offset > a.UndoFloor {
-		c.raiseUndoFloor(offset)
-		c.state.OwedBytes = 0
-	}
-}
-
 func (c *change) raiseUndoFloor(offset uint64) {
 	c.account.UndoFloor, c.unsettled = offset, true
 	for w := &c.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {

@@ -4,29 +4,10 @@ import (
 	"bytes"
 	"strings"
 
-	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
-
-// append adds an entry to the outbox and enacts it. It is the only way into the outbox.
-func (c *change) append(e *shardpb.Entry) (offset uint64) {
-	e.UnixMs = c.unixMs
-	if e.Loss != nil {
-		c.noteReseedLoss(e.Loss)
-	}
-	if c.spanEnded() {
-		e.Incarnation, e.Term, e.TokenKey = c.account.Incarnation, c.account.Term, c.state.TokenKey
-	}
-	raw := codec.Encode(e)
-	offset = c.extend(c.here, e, raw)
-	c.enact(c.here, offset, e)
-	if c.leading {
-		c.appended = append(c.appended, raw)
-	}
-	return offset
-}
 
 // stamp gives an entry that leaves its log all that the log's spans said of it.
 func stamp(e *shardpb.Entry, p ownership.Position) {
@@ -36,12 +17,6 @@ func stamp(e *shardpb.Entry, p ownership.Position) {
 // stamped returns the position of an entry that was given its stamp.
 func stamped(origin pb.Region, offset uint64, e *shardpb.Entry) ownership.Position {
 	return ownership.Position{Origin: origin, Incarnation: e.Incarnation, Offset: offset, Term: ownership.Term(e.Term), Key: ownership.KeyOf(e.TokenKey)}
-}
-
-// spanEnded reports whether the outbox's next entry begins a span.
-func (c *change) spanEnded() bool {
-	head := c.account.Outbox.Head()
-	return head.Incarnation != c.account.Incarnation || head.Term != c.account.Term
 }
 
 // extend stores an entry at the end of a log.

@@ -8,6 +8,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// The inbox is this shard's copy of the peer shard's outbox (outbox.go). Batches may arrive late, twice or out of order, and
+// the inbox takes only the one that comes next. Nothing here appends what it receives to the outbox, so no change can loop.
+
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
 // run, so position and data are one commit, and a batch sent twice is refused the second time.
 func (c *change) receive(b *shardpb.Batch) Result {

@@ -27,28 +27,6 @@ func (r *reading) entries(origin pb.Region, first, last uint64, items, size int)
 	return entries
 }
 
-// ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to
-// send. It blocks, and is safe from any goroutine.
-func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
-	ok := s.look(func(r *reading) {
-		by, last := r.view.Outbox.StrandedBy(first)
-		entries := r.entries(s.region, first, last, size, size)
-		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
-			batch = NewBatch(r.view.Account, first, entries)
-			batch.StrandedBy = uint64(by)
-		}
-	})
-	if !ok {
-		return nil
-	}
-	return batch
-}
-
-// NewBatch labels a run of a shard's outbox for the link.
-func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Batch {
-	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
-}
-
 func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
 	switch {
 	case q.Mark != "":

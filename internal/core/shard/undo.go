@@ -58,11 +58,6 @@ func (c *change) dropUndos() {
 	}
 }
 
-// unneeded returns the offset through which the outbox is needed neither to send nor to undo.
-func (c *change) unneeded() uint64 {
-	return max(c.state.Unreferenced, max(c.account.UndoFloor, farthestReference)-farthestReference)
-}
-
 // undoReader reads what undoes the entries of an outbox.
 type undoReader struct {
 	*source

@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// The outbox is the log of the changes that began in this region. An entry goes through four steps:
+//
+//  1. append stores it in the same commit as the records that it changes, so no crash can leave one without the other.
+//  2. ReadBatch hands it to package mirror, which sends it to the peer shard's inbox (inbox.go) until that has it.
+//  3. deliver notes that the peer shard has it. From then on no takeover can strand it.
+//  4. A tick trims it, once it is unneeded and has left the replay window (retention.go).
+
+// append adds an entry to the outbox and enacts it. It is the only way into the outbox.
+func (c *change) append(e *shardpb.Entry) (offset uint64) {
+	e.UnixMs = c.unixMs
+	if e.Loss != nil {
+		c.noteReseedLoss(e.Loss)
+	}
+	if c.spanEnded() {
+		e.Incarnation, e.Term, e.TokenKey = c.account.Incarnation, c.account.Term, c.state.TokenKey
+	}
+	raw := codec.Encode(e)
+	offset = c.extend(c.here, e, raw)
+	c.enact(c.here, offset, e)
+	if c.leading {
+		c.appended = append(c.appended, raw)
+	}
+	return offset
+}
+
+// spanEnded reports whether the outbox's next entry begins a span.
+func (c *change) spanEnded() bool {
+	head := c.account.Outbox.Head()
+	return head.Incarnation != c.account.Incarnation || head.Term != c.account.Term
+}
+
+// ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to
+// send. It blocks, and is safe from any goroutine.
+func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
+	ok := s.look(func(r *reading) {
+		by, last := r.view.Outbox.StrandedBy(first)
+		entries := r.entries(s.region, first, last, size, size)
+		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
+			batch = NewBatch(r.view.Account, first, entries)
+			batch.StrandedBy = uint64(by)
+		}
+	})
+	if !ok {
+		return nil
+	}
+	return batch
+}
+
+// NewBatch labels a run of a shard's outbox for the link.
+func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Batch {
+	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
+}
+
+// deliver raises the undo floor to what the other region has: no cut can fall below that. The state
+// is not stored for this alone, since it happens a hundred times a second.
+func (c *change) deliver(term, offset uint64) {
+	if a := c.account; term == a.Term && a.Readable() && offset > a.UndoFloor {
+		c.raiseUndoFloor(offset)
+		c.state.OwedBytes = 0
+	}
+}
+
+// unneeded returns the offset through which the outbox is needed neither to send nor to undo.
+func (c *change) unneeded() uint64 {
+	return max(c.state.Unreferenced, max(c.account.UndoFloor, farthestReference)-farthestReference)
+}
