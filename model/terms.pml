@@ -8,7 +8,7 @@
 //
 // words.pml shows that a region has no lease while the other rules on a word or has a later reign, which is taken for granted here.
 // Shards forget nothing, since one that does is re-seeded; doubts.pml has the takeover that no shard remembers. The code is in internal/core/region/lease/amend.go,
-// internal/core/region/lease/skip.go, internal/core/region/failover/takeover.go and internal/core/frontdoor/router/write.go.
+// internal/core/region/lease/skip.go, internal/core/region/failover/takeover.go and internal/core/frontdoor/router/fence.go.
 
 #include "rules.h"
 

@@ -365,12 +365,12 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"frontdoor/router/write.go", "case !r.leaseCovers(s, standing) ||", "case"}},
+		[]edit{{"frontdoor/router/fence.go", "case !r.leaseCovers(s, standing) ||", "case"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"frontdoor/router/write.go", "(!r.Lease.Holds(result.Term.Tolerates(r.region)) || ", "("}},
+		[]edit{{"frontdoor/router/fence.go", "(!r.Lease.Holds(result.Term.Tolerates(r.region)) || ", "("}},
 		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
@@ -490,7 +490,7 @@ var mutants = []mutant{
 	},
 	{
 		"write before the shard has carried out a takeover that left out terms",
-		[]edit{{"frontdoor/router/write.go", " && !standing.Skip.Fences(a.TakeoverId)", ""}},
+		[]edit{{"frontdoor/router/fence.go", " && !standing.Skip.Fences(a.TakeoverId)", ""}},
 		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
 	},
 	{
@@ -781,7 +781,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a write under a later lease than it was proposed under",
-		[]edit{{"frontdoor/router/write.go", " || r.Lease.Lapses() != j.lapses", ""}},
+		[]edit{{"frontdoor/router/fence.go", " || r.Lease.Lapses() != j.lapses", ""}},
 		catcher{"internal/core", "TestAWriteIsNotAcknowledgedUnderALaterLease"},
 	},
 	{

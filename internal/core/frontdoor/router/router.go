@@ -2,7 +2,7 @@
 // to the shard's leader, either of them perhaps over the link, an operator's order to the directory's
 // leader, and a question about the whole region to every shard.
 //
-// It is also the only place where a write is acknowledged, and so where the lease is checked.
+// It is also the only place where a write is acknowledged, and so where the lease is checked: see fence.go.
 //
 // Only the node where a request entered the region retries it. Any other serves it or declines, so
 // no request travels in circles, and none waits longer than the node that must answer it.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
-	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -167,35 +166,6 @@ func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64
 	}, limits.WriteWait)
 }
 
-// mayPropose checks the lease, and all else that a proposal needs. If it says no, it has dealt with the job.
-func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
-	standing := r.Lease.Standing()
-	request := j.GetRequest()
-	needsLink := request.GetCommit().GetBoth()
-	if create := request.GetCreateTenant(); create != nil && create.Home != r.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
-		_, epoch, _ := s.Owner(create.Tenant)
-		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
-	}
-	switch {
-	case !r.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
-		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
-	case !r.hasRoom(j):
-	case needsLink && !r.Mirror.Linked(s.ID):
-		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
-	case r.m.Now() >= j.deadline:
-		r.expire(j) // a far write, above all, is never proposed late
-	default:
-		return true
-	}
-	return false
-}
-
-// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
-func (r *Router) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
-	a := s.Account()
-	return r.Lease.Holds(ownership.Term(a.Term).Tolerates(r.region)) && !standing.Skip.Fences(a.TakeoverId)
-}
-
 // propose replicates the job as a command, and calls ended once that is applied or given up.
 func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 	j.out, j.lapses = true, r.Lease.Lapses()
@@ -259,24 +229,4 @@ func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
 	default:
 		r.acknowledge(j, result)
 	}
-}
-
-// acknowledge checks the lease again. The process may have been paused since the first check, for
-// long enough that the region was taken over; the write is then stranded, and must not be confirmed.
-// Even a refusal is withheld, since it was judged on records that another region may since have changed.
-//
-// The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
-// demands, but only if some directory still remembers it, and the ruler may have lost its disks.
-func (r *Router) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && (!r.Lease.Holds(result.Term.Tolerates(r.region)) || r.Lease.Lapses() != j.lapses) {
-		e := r.errFenced()
-		e.OutcomeUnknown = result.Response.GetError() == nil
-		r.refuse(j, e)
-		return
-	}
-	r.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
-}
-
-func (r *Router) errFenced() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", r.region.Name(), r.region.Other().Name())
 }

@@ -1,0 +1,84 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// The fence keeps a stale region from writing. It is two checks of the region's lease: mayPropose before a write is
+// committed, and acknowledge after.
+//
+// A tenant's epoch is not enough, because each region checks the epoch against its own records. Say that East owns acme at
+// epoch 1, and is cut off from West and from the witness:
+//
+//  1. West takes over, and writes acme at epoch 2.
+//  2. East has heard nothing, so its records still say epoch 1, and a write at epoch 1 passes every check in its shard.
+//  3. If East acknowledged that write, acme would have two writers.
+//
+// East cannot be told to stop, so it must stop by itself. Only West or the witness can renew its lease, and neither does once
+// the takeover is decided. West waits for longer than the last lease that either could have granted, and only then takes over.
+// So East's lease has run out before step 1, and mayPropose refuses the write. Each side measures a duration on its own monotonic
+// clock, so the clocks need not agree on the time, only roughly on its rate. Package lease has the margins.
+//
+// The check before the commit is not enough either:
+//
+//  1. East's leader finds that it has the lease, and proposes a write. Then its machine freezes.
+//  2. The lease runs out. West takes over without that write, and writes acme itself.
+//  3. The machine wakes, and finds the write committed in East. If it answered now, it would confirm a write of the old owner's
+//     after one of the new owner's.
+//
+// So acknowledge checks again, and answers that the outcome is unknown. East undoes the write when it rejoins, and both regions file
+// it in the ledger. A freeze after the second check does no harm: the write was then committed while East was still the owner.
+
+// mayPropose is the check before the commit. It checks the lease, and all else that a proposal needs. If it says no,
+// it has dealt with the job.
+func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
+	standing := r.Lease.Standing()
+	request := j.GetRequest()
+	needsLink := request.GetCommit().GetBoth()
+	if create := request.GetCreateTenant(); create != nil && create.Home != r.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
+		_, epoch, _ := s.Owner(create.Tenant)
+		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
+	}
+	switch {
+	case !r.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
+		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
+	case !r.hasRoom(j):
+	case needsLink && !r.Mirror.Linked(s.ID):
+		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
+	case r.m.Now() >= j.deadline:
+		r.expire(j) // a far write, above all, is never proposed late
+	default:
+		return true
+	}
+	return false
+}
+
+// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
+func (r *Router) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
+	a := s.Account()
+	return r.Lease.Holds(ownership.Term(a.Term).Tolerates(r.region)) && !standing.Skip.Fences(a.TakeoverId)
+}
+
+// acknowledge is the check after the commit. The process may have been paused since the first check, for
+// long enough that the region was taken over; the write is then stranded, and must not be confirmed.
+// Even a refusal is withheld, since it was judged on records that another region may since have changed.
+//
+// The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
+// demands, but only if some directory still remembers it, and the ruler may have lost its disks.
+func (r *Router) acknowledge(j *job, result shard.Result) {
+	if result.Term != 0 && (!r.Lease.Holds(result.Term.Tolerates(r.region)) || r.Lease.Lapses() != j.lapses) {
+		e := r.errFenced()
+		e.OutcomeUnknown = result.Response.GetError() == nil
+		r.refuse(j, e)
+		return
+	}
+	r.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
+}
+
+func (r *Router) errFenced() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", r.region.Name(), r.region.Other().Name())
+}
