@@ -197,6 +197,7 @@ Seed 40002657 reported a write that was acknowledged after the takeover that str
 West at 59 s, and West acknowledged the write at 65 s, under its lease and the tenant's highest epoch so far. West then lost its disks, and at 91 s East's shard took over alone, in round 4.1. When older disks came back,
 the write was salvaged from them. The ledger shows a term without its round, so the check compared the answer with the takeover of 50 s. It now looks at the replicas' whole terms. It passes such a write only if
 the answering replica had rejoined in that term before the write was first sent, and the other region began a round of that shard after the answer and none before. A test holds it to each of those conditions.
+A review found two cases that this wrongly passed: a replica in its own region's rival term of the same number, and an item that the ledger had listed before the round began. Both fail again.
 
 ## Can it fail?
 

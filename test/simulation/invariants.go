@@ -160,9 +160,10 @@ func (r *run) checkFences() {
 //  3. West comes back on older disks, and the write is salvaged from them.
 //
 // The write must have been first sent after its shard had rejoined, or it could repeat one that was stranded before.
+// A rival's term of the same number is no sign of a rejoin, and a round explains no item that the ledger had before it began.
 func (r *run) byLaterRound(ack acknowledgement, t takeover) bool {
 	under, rejoined := ack.under, r.entered[ack.under]
-	if under.term.Number() != t.term || rejoined == 0 || r.firstSent(ack.Call) < rejoined {
+	if under.term.Number() != t.term || under.term.Founder() != t.from.Other() || rejoined == 0 || r.firstSent(ack.Call) < rejoined {
 		return false
 	}
 	later := false
@@ -171,10 +172,18 @@ func (r *run) byLaterRound(ack acknowledgement, t takeover) bool {
 			if seen-watchEvery <= ack.End {
 				return false
 			}
-			later = later || next.term.Round() > 0 && next.term.Ruler() == t.from.Other()
+			later = later || next.term.Round() > 0 && next.term.Ruler() == t.from.Other() && !r.listedBefore(ack.Call, seen-watchEvery)
 		}
 	}
 	return later
+}
+
+// listedBefore reports whether some ledger was seen to have an acknowledged write before that time.
+func (r *run) listedBefore(call *history.Call, at time.Duration) bool {
+	same := func(item *pb.StrandedWrite) bool { return item.Token == call.Response.GetCommit().GetToken() }
+	return slices.ContainsFunc(r.history.Calls, func(list *history.Call) bool {
+		return list.End < at && slices.ContainsFunc(list.Response.GetListStranded().GetItems(), same)
+	})
 }
 
 // firstSent returns when a write was first sent with its idempotency key.

@@ -10,10 +10,10 @@ import (
 	"tidewell.dev/homeport/test/history"
 )
 
-// East's takeover in term 4 is ripe at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4.
+// East's takeover in term 4 is ripe at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4 at 50 s.
 func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 	const s = time.Second
-	fourth := ownership.TermOf(4, pb.East)
+	fourth, rival := ownership.TermOf(4, pb.East), ownership.TermOf(4, pb.West)
 	round := shardTerm{pb.East, 0, fourth.NextRound(pb.East)}
 	for name, c := range map[string]struct {
 		under     ownership.Term
@@ -28,6 +28,8 @@ func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 		"a round before the answer":  {fourth, 29 * s, map[shardTerm]time.Duration{round: 25 * s, {pb.East, 0, round.term.NextRound(pb.East)}: 40 * s}, true},
 		"a round seen a moment late": {fourth, 29 * s, map[shardTerm]time.Duration{round: 30*s + watchEvery}, true},
 		"a replica in an old term":   {ownership.FirstTerm, 29 * s, map[shardTerm]time.Duration{round: 40 * s}, true},
+		"a replica in a rival term":  {rival, 29 * s, map[shardTerm]time.Duration{round: 40 * s, {pb.West, 0, rival}: 5 * s}, true},
+		"a round after the listing":  {fourth, 29 * s, map[shardTerm]time.Duration{round: 60 * s}, true},
 		"a repeat of an old write":   {fourth, 5 * s, map[shardTerm]time.Duration{round: 40 * s}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +44,9 @@ func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 			}
 			r.ripe, r.entered = map[takeover]time.Duration{{pb.West, 4}: 10 * s}, c.rounds
 			r.entered[shardTerm{pb.West, 0, ownership.FirstTerm}], r.entered[shardTerm{pb.West, 0, fourth}] = s, 20*s
+			if c.under == rival {
+				r.entered[shardTerm{pb.West, 0, fourth}] = 35 * s
+			}
 			r.firstHand = []acknowledgement{{answer, shardTerm{pb.West, 0, c.under}}}
 			if r.checkFences(); (len(r.errs) > 0) != c.wrong {
 				t.Errorf("the check found %v", r.errs)
