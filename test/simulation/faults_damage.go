@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -288,8 +289,7 @@ func (r *run) checkRepaired() {
 		r.world.Run(3 * time.Second)
 		r.await("every copy's recovery", r.allReady)
 	}
-	r.await("the repair of all damage", r.allRepaired)
-	r.await("the end of every move", r.noneLeftBehind)
+	r.await("the repair of all damage", func() error { return cmp.Or(r.allRepaired(), r.noneLeftBehind()) })
 	r.awaitRest("the restarts")
 }
 

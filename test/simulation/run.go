@@ -9,6 +9,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -228,7 +229,7 @@ func (r *run) recover() {
 	r.log.Info("every fault has ended")
 	r.network.calm()
 	r.vouchForSurvivors()
-	if !r.awaitRest("the faults") || !r.await("every copy's recovery", r.allReady) || !r.await("the end of every move", r.noneLeftBehind) {
+	if !r.awaitRest("the faults") || !r.await("every copy's recovery", func() error { return cmp.Or(r.allReady(), r.noneLeftBehind()) }) {
 		return
 	}
 	for _, f := range r.lasting {
