@@ -103,6 +103,8 @@ So did 200 runs of `TestRandomLostEntries`, which now allows only the loss of th
 A sweep of 12,000 seeds at `775779b` then had 45 in which an item was filed although no disks were lost, which the checker forbade. About half had no damage. A leader had proposed a write that was never committed,
 and the group had then restarted without proof that its disks were current. Every node sees exactly the same if the write was acknowledged and a follower is back on an old disk, so no system that
 keeps the one can leave out the other. The checker now allows such an item, but only for a call that may have been applied, and only if a possible loss names the tenant. All 45 meet that.
+A review then found that a loss from an earlier part of a run excused such items for ever after. The loss window's times cannot settle that, since every simulated start has a wrong calendar.
+So the history keeps each list of losses that it has seen, and a loss excuses no call that was sent after it was listed.
 
 ## What is left
 

@@ -34,16 +34,27 @@ func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
 }
 
 // lossListed reports whether a possible loss is listed for a region's log of the tenant's shard, and names the tenant if that exists.
-func (t *tenant) lossListed(region pb.Region) bool {
+func (t *tenant) lossListed(region pb.Region) bool { return t.lossListedSince(region, 0) }
+
+// lossListedSince is lossListed without the losses that an answer had already listed before that time. The order of the calls
+// stands in for the times of a loss window, which come from the nodes' calendars and may be wrong by any amount.
+func (t *tenant) lossListedSince(region pb.Region, at time.Duration) bool {
 	final := t.final[0]
 	log := pb.LogName(region, pb.ShardOf(t.name, max(final.shards, 1)))
 	return slices.ContainsFunc(final.losses, func(loss *pb.Loss) bool {
-		return loss.Window.GetLog() == log && (t.info == nil || slices.Contains(loss.Tenants, t.name))
+		return loss.Window.GetLog() == log && (t.info == nil || slices.Contains(loss.Tenants, t.name)) && !t.listedBefore(loss, at)
+	})
+}
+
+func (c *checker) listedBefore(loss *pb.Loss, at time.Duration) bool {
+	same := func(other *pb.Loss) bool { return other.Id == loss.Id }
+	return slices.ContainsFunc(c.calls, func(call *Call) bool {
+		return call.End < at && slices.ContainsFunc(call.Response.GetListLosses().GetItems(), same)
 	})
 }
 
 // mayBeFiledAsRequest reports whether a call may be in the ledger with an unknown outcome. A loss of disks can put any there.
-// Without one, it takes a call that may have been applied, and a possible loss that names the tenant:
+// Without one, it takes a call that may have been applied, and a possible loss that names the tenant and was not listed before the call:
 //
 //  1. a proposes a write, and the region loses power before b or c has it.
 //  2. b and c go on, and cannot prove their disks current, so they list a possible loss.
@@ -51,7 +62,8 @@ func (t *tenant) lossListed(region pb.Region) bool {
 //
 // All three see exactly the same if b had the write, it was acknowledged, and b's disk is an old one. So they must file it.
 func (t *tenant) mayBeFiledAsRequest(call *Call) bool {
-	return t.disksLostSince(call.Start) || !call.NotApplied() && (t.lossListed(pb.East) || t.lossListed(pb.West))
+	at := call.Start
+	return t.disksLostSince(at) || !call.NotApplied() && (t.lossListedSince(pb.East, at) || t.lossListedSince(pb.West, at))
 }
 
 // oldDisksOwnUp reports whether disks were rolled back after that time, and the tenant's shard admits a possible loss.

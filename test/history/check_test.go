@@ -59,6 +59,7 @@ func TestAllowed(t *testing.T) {
 			s.fault(LostDisks, "west")
 		},
 		"an unanswered request that a restart could not tell from a lost write": func(s *story) {
+			s.hasListedLoss("another")
 			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
 		},
 		"a creation of unknown outcome after a loss of disks": func(s *story) {
@@ -218,6 +219,10 @@ var violations = []struct {
 	{ruleLedger, "an unanswered request is filed, and the loss does not name its tenant", func(s *story) {
 		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
 		s.inBoth(func(e *ending) { e.losses[0].Tenants = nil })
+	}},
+	{ruleLedger, "an unanswered request is filed, and the loss was listed before it was sent", func(s *story) {
+		s.hasListedLoss("")
+		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
 	}},
 	{ruleLedger, "a request that was surely refused is filed, though no disks were lost", func(s *story) {
 		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)

@@ -287,6 +287,12 @@ func (s *story) listsLoss(window *pb.LossWindow) {
 	s.inBoth(func(e *ending) { e.losses = []*pb.Loss{{Window: window, Tenants: []string{"shop"}}} })
 }
 
+// hasListedLoss has a client ask for the possible losses, and be told of one. The one that listsLoss adds has an empty ID.
+func (s *story) hasListedLoss(id string) {
+	s.call(pb.West, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}},
+		&pb.Response{Body: &pb.Response_ListLosses{ListLosses: &pb.ListLossesResponse{Items: []*pb.Loss{{Id: id}}}}})
+}
+
 // inCut moves a call into the cut, long enough after its start for it to have been noticed.
 func (s *story) inCut(c *Call) { c.Start, c.End = s.cut.Start+5*time.Second, s.cut.Start+6*time.Second }
 

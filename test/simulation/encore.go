@@ -38,6 +38,10 @@ func (r *run) encore(plan *rand.Rand) {
 
 // reopen lets a run go on after it has been judged.
 func (r *run) reopen() {
+	for _, call := range r.history.Calls {
+		// The lists of possible losses stay as ordinary calls, so that an old loss excuses no write that is sent later.
+		call.Final = call.Final && call.Request.GetListLosses() == nil
+	}
 	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
 	for region, takeovers := range r.ruled {
 		for i, t := range takeovers {
