@@ -25,6 +25,34 @@ const (
 //
 // An account may arrive very late, so a shard only ever judges itself, and only by what stays true:
 // if the twin once held an entry of this log that is not here now, this shard has lost it.
+//
+// The first row that fits gives the verdict. A takeover is open until the survivor has been sent all that it stranded.
+//
+//	This shard                        The peer shard                          Verdict    This shard is then
+//	--------------------------------  --------------------------------------  ---------  -----------------------
+//	is undoing                        (any)                                   CarryOn    undoing
+//	is unfit, or has given up and     has surrendered                         Surrender  surrendered
+//	  holds less
+//	(any)                             has surrendered to this shard's term    TakeOver   sound, in a new round
+//	(any)                             has surrendered to another term         CarryOn    unchanged
+//	has an open takeover that must    is in no later term                     Surrender  surrendered
+//	  give way (see yieldsTo)
+//	is in no later term               has an open takeover that must give way CarryOn    unchanged
+//	is in an earlier term, is intact  has an open takeover                    Rejoin     undoing
+//	  and can undo to the fork offset
+//	is being re-seeded in that term   has an open takeover                    CarryOn    unchanged
+//	has rejoined that term, intact    has an open takeover                    (go to the last two rows)
+//	is in no later term               has an open takeover                    Reseed     salvaging, then seeding
+//	has surrendered                   (any)                                   Surrender  surrendered
+//	is in an earlier term             (any)                                   Surrender  surrendered
+//	is being re-seeded                is in the same term                     Surrender  surrendered
+//	lacks entries (see lacks)         is in the same term, not being seeded   Surrender  surrendered
+//	awaits confirmation, and is not   answers this incarnation                Confirm    no longer waiting
+//	  being re-seeded
+//	(any)                             (any)                                   CarryOn    unchanged
+//
+// A shard that has already surrendered to the peer shard's term gets CarryOn in place of a second Surrender. One that is
+// undoing or seeding becomes sound by finishing that work, which needs no verdict.
 func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	switch {
 	case a.Phase == Phase_PHASE_UNDOING:
