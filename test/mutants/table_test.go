@@ -212,7 +212,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve from old disks because the region rules",
-		[]edit{{"shard/mirror/upkeep.go", "ruling && compared &&", "ruling && (compared || true) &&"}},
+		[]edit{{"region/failover/decide.go", "f.peerGone() && compared &&", "f.peerGone() && (compared || f.Standing.Ripe && f.Standing.Ruler == a.Region) &&"}},
 		catcher{"internal/core", "TestARulerOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
@@ -575,7 +575,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over without a lease",
-		[]edit{{"shard/mirror/upkeep.go", "case due && !s.mirror.lease.Holds(standing.Term):", "case false:"}},
+		[]edit{{"region/failover/decide.go", "case due && !f.HoldsLease:", "case false:"}},
 		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
 	},
 	{
@@ -786,7 +786,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a vouch cover disks that came after it",
-		[]edit{{"shard/mirror/upkeep.go", " && standing.VouchedAt > s.marks.opened", ""}},
+		[]edit{{"region/failover/decide.go", " && f.Standing.VouchedAt > f.Opened", ""}},
 		catcher{"internal/core", "TestAVouchDoesNotCoverAShardThatLosesPowerLater"},
 	},
 	{
@@ -876,7 +876,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a shard on unproved disks go on because its twin's nodes are up and it has no leader",
-		[]edit{{"shard/mirror/upkeep.go", "twinSilent && vouched", "twinSilent && (vouched || standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute)"}},
+		[]edit{{"shard/mirror/upkeep.go", "switch failover.Decide(", "if standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute {\nstanding.Vouched, standing.VouchedAt = true, s.m.Now()\n}\nswitch failover.Decide("}},
 		catcher{"internal/core", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
 	},
 	{

@@ -4,5 +4,5 @@
 //   - placement computes where shards should go.
 //   - lease holds the region's right to acknowledge writes, and grants the other region's.
 //   - witness is the process at a third site that grants leases while the regions cannot reach each other.
-//   - failover sees moves, failbacks and takeovers through.
+//   - failover decides when a shard takes over or rejoins (failover/decide.go), and sees moves, failbacks and takeovers through.
 package region

@@ -1,7 +1,8 @@
-// Package failover carries out changes of ownership, from the directory's leader: moves, failbacks
-// and takeovers, and the reinstatement that ends a takeover.
+// Package failover decides and carries out changes of ownership. Decide, in decide.go, tells each shard's leader
+// whether to take over, rejoin or wait. The rest is the driver, which runs at the directory's leader and sees through
+// moves, failbacks and takeovers, and the reinstatement that ends a takeover.
 //
-// Nothing here is trusted with safety. Package lease decides who rules, and each shard judges an
+// The driver is not trusted with safety. Package lease decides who rules, and each shard judges an
 // order where it applies it. The driver only sees that what was begun is finished, and says how far
 // it has got.
 //

@@ -3,6 +3,7 @@ package mirror
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -44,45 +45,40 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.tending || s.ended {
 		return
 	}
-	a := s.shard.Account()
-	ruling := standing.Ripe && standing.Ruler == a.Region
-	term := ownership.TermOf(standing.Term, a.Region)
-	twinSilent := !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter
-	twinGone := twinSilent && !standing.LinkUp
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
 	}
-	due := ruling && uint64(term) > a.Term && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
-	// A restarted shard may be missing writes, so it normally waits for its twin to confirm it. If the twin is gone, it goes
-	// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
-	// since acknowledged, or sent to the twin, and a later takeover would strand those. The word is a vouch, or, for a
-	// shard that had compared logs with the twin and was rejoining, the order to take over.
-	//
-	// A vouch holds even if the link is up, since the twin's replicas may be waiting for a machine that will never return.
-	// What they hold cannot confirm this shard in its place: see model/blackout.pml.
-	//
-	// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
-	// was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
-	vouched := standing.Vouched && standing.VouchedAt > s.marks.opened
-	compared := due && a.CatchingUp() && !standing.Elected
-	alone := twinSilent && vouched || twinGone && ruling && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
-	// A shard on proved disks is no worse off than one that was frozen. It has listened for its twin only so as not to
-	// serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
-	notDeposed := s.mirror.lease.Holds(standing.Term) || standing.Witness == "none" && standing.Deposed != a.Region
-	resumes := a.Proved && twinSilent && notDeposed
-	switch {
-	case a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost():
-		// The step would fail on every replica. The twin's next hello turns the rejoin into a re-seed.
-	case a.Phase == ownership.Phase_PHASE_UNDOING:
+	switch failover.Decide(s.facts(standing)) {
+	case failover.Wait:
+	case failover.Rejoin:
 		s.step(shard.UndoStep)
-	case a.Waiting && (alone || resumes) && a.Phase == ownership.Phase_PHASE_SOUND:
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: a.Incarnation}}})
-	case due && !s.mirror.lease.Holds(standing.Term):
-		// The region may have been down since it decided, and the other truly told so.
-	case due && (a.Readable() || alone && a.MayTakeOver()):
+	case failover.Resume:
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.shard.Account().Incarnation}}})
+	case failover.TakeOver:
 		s.takeOver(standing, 0)
-	case due && twinGone && s.vouchedFor == standing.Term && a.AwaitsSeed():
+	case failover.TakeOverUnseeded:
 		s.takeOver(standing, s.m.Random()|1)
+	case failover.CarryOn:
+		s.routine(standing)
+	}
+}
+
+func (s *stream) facts(standing lease.Standing) failover.Facts {
+	a := s.shard.Account()
+	return failover.Facts{
+		Shard:          a,
+		Standing:       standing,
+		HoldsLease:     s.mirror.lease.Holds(standing.Term),
+		PeerSilent:     !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter,
+		Opened:         s.marks.opened,
+		DisksVouchedIn: s.vouchedFor,
+		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
+	}
+}
+
+// routine proposes the most urgent of the tasks that change no owner.
+func (s *stream) routine(standing lease.Standing) {
+	switch a := s.shard.Account(); {
 	case a.Writable() && a.Outbox.Doubts < standing.Doubts && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):

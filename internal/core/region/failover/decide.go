@@ -1,0 +1,103 @@
+package failover
+
+import (
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Facts is all that a shard's leader knows when it decides.
+type Facts struct {
+	Shard    *ownership.Account
+	Standing lease.Standing
+	// HoldsLease says that the region has a lease at this instant, in its present term.
+	HoldsLease bool
+	// PeerSilent says that the leader has listened for its peer shard, and heard nothing for a while.
+	PeerSilent bool
+	// Opened is when the leader's replica was opened.
+	Opened machine.Instant
+	// DisksVouchedIn is the term in which an operator said that this region's disks are all that is left, or zero.
+	DisksVouchedIn uint64
+	// UndoLost says that a shard which is rejoining has lost some of what would undo its stranded writes.
+	UndoLost bool
+}
+
+// Decision is what a shard's leader does next about who owns its tenants.
+type Decision int
+
+// The decisions.
+const (
+	// CarryOn leaves ownership as it is, and the leader free for its routine work.
+	CarryOn Decision = iota
+	// Wait proposes nothing at all.
+	Wait
+	// Rejoin takes the next step of a rejoin, which undoes some of the stranded writes.
+	Rejoin
+	// Resume ends the wait after a restart, without the peer shard's confirmation.
+	Resume
+	// TakeOver takes the other region's tenants.
+	TakeOver
+	// TakeOverUnseeded does so too, but first gives up a re-seed, and with it whatever only the other region had.
+	TakeOverUnseeded
+)
+
+// Decide says whether a shard takes over, goes on with its rejoin, or resumes alone. It is a pure function.
+//
+// Two decisions come before it. Package lease decides that the region takes over, and says so in the standing. A rejoin
+// begins when the shard hears of the takeover from its peer shard, which package ownership judges.
+func Decide(f Facts) Decision {
+	a, due := f.Shard, f.takeoverDue()
+	switch {
+	case a.Phase == ownership.Phase_PHASE_UNDOING && f.UndoLost:
+		return Wait // The step would fail on every replica. The peer shard's next hello turns the rejoin into a re-seed.
+	case a.Phase == ownership.Phase_PHASE_UNDOING:
+		return Rejoin
+	case a.Waiting && (f.mayGoOnAlone() || f.provedCurrent()) && a.Phase == ownership.Phase_PHASE_SOUND:
+		return Resume
+	case due && !f.HoldsLease:
+		return Wait // The region may have been down since it decided, and the other truly told so.
+	case due && (a.Readable() || f.mayGoOnAlone() && a.MayTakeOver()):
+		return TakeOver
+	case due && f.peerGone() && f.DisksVouchedIn == f.Standing.Term && a.AwaitsSeed():
+		return TakeOverUnseeded
+	default:
+		return CarryOn
+	}
+}
+
+// takeoverDue reports whether the region has taken over, the other's last lease has expired, and this shard has yet to follow.
+func (f Facts) takeoverDue() bool {
+	a, standing := f.Shard, f.Standing
+	behind := uint64(ownership.TermOf(standing.Term, a.Region)) > a.Term
+	return standing.Ripe && standing.Ruler == a.Region && behind && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
+}
+
+func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }
+
+// mayGoOnAlone reports whether an operator's word stands in for the peer shard's.
+//
+// A restarted shard may be missing writes, so it normally waits for its peer shard to confirm it. If that is gone, it goes
+// on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
+// since acknowledged, or sent to the peer shard, and a later takeover would strand those. The word is a vouch, or, for a
+// shard that had compared logs with its peer shard and was rejoining, the order to take over.
+//
+// A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never return.
+// What they hold cannot confirm this shard in its place: see model/blackout.pml.
+//
+// The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
+// was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
+func (f Facts) mayGoOnAlone() bool {
+	a := f.Shard
+	vouched := f.Standing.Vouched && f.Standing.VouchedAt > f.Opened
+	compared := f.takeoverDue() && a.CatchingUp() && !f.Standing.Elected
+	return f.PeerSilent && vouched || f.peerGone() && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
+}
+
+// provedCurrent reports whether a restarted shard needs nobody's word.
+//
+// A shard on proved disks is no worse off than one that was frozen. It has listened for its peer shard only so as not to
+// serve records that a takeover has outdated. A lease rules that out. Between two sites nothing can, and a cut must not stop reads.
+func (f Facts) provedCurrent() bool {
+	notDeposed := f.HoldsLease || f.Standing.Witness == "none" && f.Standing.Deposed != f.Shard.Region
+	return f.Shard.Proved && f.PeerSilent && notDeposed
+}
