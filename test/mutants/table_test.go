@@ -12,7 +12,7 @@ var mutants = []mutant{
 	},
 	{
 		"hold a write that a cut makes impossible",
-		[]edit{{"frontdoor/router/job.go", "e.LinkCut = r.Lease.Standing().LinkCut", "e.LinkCut = false"}},
+		[]edit{{"frontdoor/router/job.go", "e.LinkCut = d.lease.Standing().LinkCut", "e.LinkCut = false"}},
 		catcher{"test/gateway", "TestWritesThatACutMakesImpossibleAreNotHeld"},
 	},
 	{
@@ -297,7 +297,7 @@ var mutants = []mutant{
 	},
 	{
 		"let deletes take the last of a disk",
-		[]edit{{"frontdoor/router/fulldisk.go", "r.m.Now() < r.nextDelete", "false"}},
+		[]edit{{"frontdoor/router/fulldisk.go", "w.m.Now() < w.nextDelete", "false"}},
 		catcher{"internal/core", "TestDeletesTakeAFullDisksRoomOnlySlowly"},
 	},
 	{
@@ -365,12 +365,12 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"frontdoor/router/fence.go", "case !r.leaseCovers(s, standing) ||", "case"}},
+		[]edit{{"frontdoor/router/fence.go", "case !w.fence.leaseCovers(s, standing) ||", "case"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"frontdoor/router/fence.go", "(!r.Lease.Holds(result.Term.Tolerates(r.region)) || ", "("}},
+		[]edit{{"frontdoor/router/fence.go", "(!w.lease.Holds(result.Term.Tolerates(w.region)) || ", "("}},
 		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
@@ -580,7 +580,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a write stranded without a lease",
-		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.unconfirmed()", "false"}},
+		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.unconfirmed()", "false"}},
 		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
 	},
 	{
@@ -781,7 +781,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a write under a later lease than it was proposed under",
-		[]edit{{"frontdoor/router/fence.go", " || r.Lease.Lapses() != j.lapses", ""}},
+		[]edit{{"frontdoor/router/fence.go", " || w.lease.Lapses() != j.lapses", ""}},
 		catcher{"internal/core", "TestAWriteIsNotAcknowledgedUnderALaterLease"},
 	},
 	{
@@ -932,8 +932,8 @@ var mutants = []mutant{
 	{
 		"refuse reads while catching up, and look again at a fixed pause",
 		[]edit{
-			{"frontdoor/router/read.go", "case r.passRemote(j, refusal):", "case false:"},
-			{"frontdoor/router/read.go", "max(now.Sub(j.began), retryPause)", "retryPause"},
+			{"frontdoor/router/read.go", "case r.remote.passRemote(j, refusal):", "case false:"},
+			{"frontdoor/router/pause.go", "max(now.Sub(j.began), retryPause)", "retryPause"},
 			{"frontdoor/router/read.go", "refusal := s.Refusal(j.GetRequest()); refusal != nil", "refusal := s.Refusal(j.GetRequest()); false"},
 		},
 		catcher{"test/simulation", "TestRecoveryUnderLoad"},

@@ -10,7 +10,7 @@ import (
 // candidate is a write that waits to be admitted at its shard's leader. Every write passes here,
 // whether it came from a client, another node or the other region.
 type candidate struct {
-	router   *Router
+	writer   *writer
 	job      *job
 	shard    *shard.Shard
 	mayRead  int
@@ -18,8 +18,8 @@ type candidate struct {
 }
 
 // admit proposes a write in its tenant's turn, or sheds it.
-func (r *Router) admit(j *job, s *shard.Shard) {
-	if !r.mayPropose(j, s) {
+func (w *writer) admit(j *job, s *shard.Shard) {
+	if !w.mayPropose(j, s) {
 		return
 	}
 	request := j.GetRequest()
@@ -30,33 +30,33 @@ func (r *Router) admit(j *job, s *shard.Shard) {
 		tenant = "its creations"
 	}
 	cost := admission.CostOf(len(request.GetCommit().GetOps()), request.SizeVT())
-	c := &candidate{router: r, job: j, shard: s, mayRead: s.MayRead(request)}
-	r.Admission.Write(j.Actor, tenant, cost, j.deadline, c)
+	c := &candidate{writer: w, job: j, shard: s, mayRead: s.MayRead(request)}
+	w.admission.Write(j.Actor, tenant, cost, j.deadline, c)
 	j.queued = j.queued || !c.admitted
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
 // has packed the commit.
 func (c *candidate) Admit(pass admission.Pass) {
-	r, j := c.router, c.job
+	w, j := c.writer, c.job
 	c.admitted = true
-	if j.GetRequest().Expired(r.m.Now().Sub(j.began)) {
+	if j.GetRequest().Expired(w.m.Now().Sub(j.began)) {
 		c.Shed() // its caller has gone
 	}
-	if j.answered() || !r.mayPropose(j, c.shard) {
+	if j.answered() || !w.mayPropose(j, c.shard) {
 		pass.End(false)
 		return
 	}
-	if !r.pack(j, c.shard, func() { c.Admit(pass) }) {
+	if !w.pack(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
-	r.m.Observe(machine.StageAdmission, r.m.Now().Sub(j.began))
-	tookRoom := r.takeRoom(j.GetRequest(), c.mayRead)
-	r.propose(j, c.shard, func(result shard.Result) {
+	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
+	tookRoom := w.takeRoom(j.GetRequest(), c.mayRead)
+	w.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)
-		r.Usage.Charge(j.payer, result.Took)
+		w.usage.Charge(j.payer, result.Took)
 		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
-			r.Mirror.Committed(c.shard.ID, result.Offset, pass)
+			w.mirror.Committed(c.shard.ID, result.Offset, pass)
 		}
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
@@ -66,10 +66,10 @@ func (c *candidate) Admit(pass admission.Pass) {
 func (c *candidate) MayRead() int { return c.mayRead }
 
 func (c *candidate) Shed() {
-	if r, j := c.router, c.job; r.m.Now() >= j.deadline {
-		r.expire(j)
+	if w, j := c.writer, c.job; w.m.Now() >= j.deadline {
+		w.jobs.expire(j)
 	} else {
-		r.refuse(j, errShed())
+		w.jobs.refuse(j, errShed())
 	}
 }
 
@@ -79,21 +79,21 @@ func errShed() *pb.Error {
 
 // admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region
 // applies it until the other has, so it must not queue, in either, behind the moves of other shards.
-func (r *Router) admitMove(j *job, s *shard.Shard) {
-	move, lane := j.GetMove(), r.Admission.Spare
+func (w *writer) admitMove(j *job, s *shard.Shard) {
+	move, lane := j.GetMove(), w.admission.Spare
 	cost := admission.Cost(len(move.Tenants))
 	if move.Failback {
 		cost = admission.Cost(s.Report().TenantsAway)
 	}
 	switch {
-	case !r.mayMove(j, s):
+	case !w.mayMove(j, s):
 	case move.DryRun:
-		r.propose(j, s, func(shard.Result) {})
+		w.propose(j, s, func(shard.Result) {})
 	default:
 		lane.Await(func() {
-			if !j.answered() && r.mayMove(j, s) {
+			if !j.answered() && w.mayMove(j, s) {
 				lane.Begin(cost)
-				r.propose(j, s, func(shard.Result) { lane.End(cost) })
+				w.propose(j, s, func(shard.Result) { lane.End(cost) })
 			}
 		})
 	}

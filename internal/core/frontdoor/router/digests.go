@@ -5,21 +5,21 @@ package router
 // node makes one at a time. They have a worker of their own, since other reads must not wait minutes for it.
 
 // queueDigest makes a digest after those that were asked for earlier.
-func (r *Router) queueDigest(read reading) {
-	if r.digests = append(r.digests, read); len(r.digests) == 1 {
-		r.runDigest()
+func (q *readQueue) queueDigest(read reading) {
+	if q.digests = append(q.digests, read); len(q.digests) == 1 {
+		q.runDigest()
 	}
 }
 
 // runDigest makes the first of the queue, which stays there until it has ended.
-func (r *Router) runDigest() {
-	for len(r.digests) > 0 && r.digests[0].job.answered() {
-		r.digests = r.digests[1:]
+func (q *readQueue) runDigest() {
+	for len(q.digests) > 0 && q.digests[0].job.answered() {
+		q.digests = q.digests[1:]
 	}
-	if len(r.digests) > 0 {
-		r.runReads([]reading{r.digests[0]}, func() {
-			r.digests[0], r.digests = reading{}, r.digests[1:]
-			r.runDigest()
+	if len(q.digests) > 0 {
+		q.runReads([]reading{q.digests[0]}, func() {
+			q.digests[0], q.digests = reading{}, q.digests[1:]
+			q.runDigest()
 		})
 	}
 }

@@ -17,15 +17,15 @@ type parked struct {
 
 // considerEarly has a read wait for its entry. If the wait is over, or the replica is so far behind that
 // it would be in vain, the other region is asked.
-func (r *Router) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
+func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 	wait := tokenWait(j.GetRequest())
 	over := r.m.Now().Sub(j.began) >= wait
 	switch {
-	case r.shards[s.ID].Load() != s: // the replica has left this node meanwhile
-		r.advance(j)
-	case (over || r.Mirror.Lag(s.ID) > wait) && r.passRemote(j, response):
+	case r.local.shards[s.ID].Load() != s: // the replica has left this node meanwhile
+		r.jobs.advance(j)
+	case (over || r.mirror.Lag(s.ID) > wait) && r.remote.passRemote(j, response):
 	case over:
-		r.respond(j, response)
+		r.jobs.respond(j, response)
 	default:
 		j.fallback = response
 		r.await(j, s, j.began.Add(wait))
@@ -36,13 +36,13 @@ func (r *Router) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 }
 
 // await parks a read until its entry is applied, or its wait is over.
-func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
+func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
 	p := &parked{job: j, awaited: shard.AwaitedBy(j.GetRequest())}
 	r.early[s.ID] = append(r.early[s.ID], p)
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
 			p.job = nil // wake drops it; a search here would make a crowd's waits cost its square
-			r.inTurn(j, r.stopWaiting)
+			r.jobs.inTurn(j, r.stopWaiting)
 		}
 		for len(r.early[s.ID]) > 0 && r.early[s.ID][0].job == nil {
 			r.early[s.ID] = r.early[s.ID][1:]
@@ -53,13 +53,13 @@ func (r *Router) await(j *job, s *shard.Shard, until machine.Instant) {
 	}
 }
 
-func (r *Router) stopWaiting(j *job) {
-	if !r.passRemote(j, j.fallback) {
-		r.expire(j)
+func (r *reader) stopWaiting(j *job) {
+	if !r.remote.passRemote(j, j.fallback) {
+		r.jobs.expire(j)
 	}
 }
 
-func (r *Router) wake(s *shard.Shard) {
+func (r *reader) wake(s *shard.Shard) {
 	waiting := r.early[s.ID]
 	if len(waiting) == 0 {
 		return
@@ -76,6 +76,6 @@ func (r *Router) wake(s *shard.Shard) {
 		return over
 	})
 	for _, j := range ready {
-		r.inTurn(j, func(j *job) { r.readHere(j, s) })
+		r.jobs.inTurn(j, func(j *job) { r.readHere(j, s) })
 	}
 }

@@ -39,10 +39,10 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 // time them, and stop.
 func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
 	var rest []*pb.Request
-	now, unconfirmed, reader := r.m.Now(), r.unconfirmed(), readers.Get().(*shard.Reader)
+	now, unconfirmed, reader := r.m.Now(), r.fence.unconfirmed(), readers.Get().(*shard.Reader)
 	defer readers.Put(reader)
 	for request := range reads {
-		if s := r.shards[r.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
+		if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
 			if response, answer := reader.Read(s, request); answer == shard.Final {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
 				reply(response)
@@ -70,10 +70,10 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	r.m.Post(func() {
 		now := r.m.Now()
 		for _, a := range arrivals {
-			if r.intake.enter() {
+			if r.jobs.intake.enter() {
 				r.begin(actor, a, now.Sub(posted), reply)
 			} else {
-				r.intake.wait(quota.PayerFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
+				r.jobs.intake.wait(quota.PayerFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
 			}
 		}
 	})
@@ -94,9 +94,9 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
 		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
 	case a.packed != nil:
-		j := clientJob(r.shardOf(request.Tenant()), actor, request, answer)
+		j := clientJob(r.local.shardOf(request.Tenant()), actor, request, answer)
 		j.packed = a.packed
-		r.start(j, j.patience())
+		r.jobs.start(j, j.patience())
 	default:
 		r.Do(actor, request, answer)
 	}
@@ -105,41 +105,41 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 // Do answers one request.
 func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if request.Far {
-		r.askFar(actor, request, reply)
+		r.farView.askFar(actor, request, reply)
 		return
 	}
 	switch body := request.Body.(type) {
 	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
 		if tenant, ok := tenantOf(request); ok {
-			r.askGroup(r.shardOf(tenant), actor, request, reply)
+			r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
 		} else {
 			reply(shard.NoSuchItem().Response())
 		}
 	case *pb.Request_SetQuota:
-		r.setQuota(actor, request, reply)
+		r.gatherer.setQuota(actor, request, reply)
 	case *pb.Request_ReadLog:
-		r.askShard(actor, body.ReadLog.Shard, request, reply)
+		r.jobs.askShard(actor, body.ReadLog.Shard, request, reply)
 	case *pb.Request_Routes:
 		reply(r.routes())
 	case *pb.Request_Status:
-		r.status(body.Status, reply)
+		r.reporter.status(body.Status, reply)
 	case *pb.Request_ListTenants:
-		r.listTenants(actor, body.ListTenants, reply)
+		r.gatherer.listTenants(actor, body.ListTenants, reply)
 	case *pb.Request_ListStranded:
-		r.listStranded(actor, body.ListStranded, reply)
+		r.gatherer.listStranded(actor, body.ListStranded, reply)
 	case *pb.Request_ListTakeovers:
-		r.listTakeovers(actor, request, reply)
+		r.gatherer.listTakeovers(actor, request, reply)
 	case *pb.Request_ListLosses:
-		r.listLosses(actor, request, reply)
+		r.gatherer.listLosses(actor, request, reply)
 	case *pb.Request_ClearLosses:
-		r.clearLosses(actor, request, reply)
+		r.gatherer.clearLosses(actor, request, reply)
 	case *pb.Request_Digest:
-		r.digest(actor, request, reply)
+		r.gatherer.digest(actor, request, reply)
 	default:
 		if request.GetVouch().GetFor() == "disks" {
-			r.vouchDisks(actor, request, reply)
+			r.gatherer.vouchDisks(actor, request, reply)
 		} else {
-			r.askGroup(directoryGroup, actor, request, reply)
+			r.jobs.askGroup(directoryGroup, actor, request, reply)
 		}
 	}
 }
@@ -148,19 +148,19 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	switch {
 	case q.GetSurvey().GetRegion():
-		r.surveyFor(answer)
+		r.surveys.surveyFor(answer)
 	case q.GetSurvey() != nil:
-		answer(r.report())
+		answer(r.surveys.report())
 	case q.GetReplaced() != "":
-		answer(&routerpb.Answer{Replaced: r.hasReplaced(q.Group, q.GetReplaced())})
+		answer(&routerpb.Answer{Replaced: r.local.hasReplaced(q.Group, q.GetReplaced())})
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
-	case q.Body != nil && (int(q.Group) < len(r.shards) || q.Group == directoryGroup):
+	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):
 		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
-			j.asker = asker{r.line, from.Peer}
-			r.start(j, patienceOf(q))
-		} else if !r.refuseIfLate(q, answer) {
-			r.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
+			j.asker = asker{r.peers.line, from.Peer}
+			r.jobs.start(j, patienceOf(q))
+		} else if !r.peers.refuseIfLate(q, answer) {
+			r.jobs.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
 		}
 	}
 }
@@ -172,8 +172,8 @@ func (r *Router) serveFar(w mirror.FarWrite, answer func(mirror.FarOutcome)) {
 		answer(mirror.FarOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
 		return
 	}
-	r.start(&job{
-		Question: &routerpb.Question{Actor: w.Actor, Group: r.shardOf(tenant), Body: &routerpb.Question_Request{Request: w.Request}},
+	r.jobs.start(&job{
+		Question: &routerpb.Question{Actor: w.Actor, Group: r.local.shardOf(tenant), Body: &routerpb.Question_Request{Request: w.Request}},
 		source:   farRegion, farEpoch: w.Epoch,
 		reply: func(a *routerpb.Answer) {
 			if a.Declined {
@@ -183,4 +183,48 @@ func (r *Router) serveFar(w mirror.FarWrite, answer func(mirror.FarOutcome)) {
 			}
 		},
 	}, w.Deadline.Sub(r.m.Now()))
+}
+
+// serveRemoteRead answers a read that the other region has passed on.
+func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	if request := q.GetRequest(); remoteWeight(request) == 0 || q.Group != r.local.shardOf(request.Tenant()) {
+		answer(&routerpb.Answer{Declined: true})
+		return
+	}
+	r.jobs.start(&job{Question: q, source: farRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(patienceOf(q), remotePatience))
+}
+
+func (r *Router) showFar(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+	request := q.GetRequest()
+	if request == nil || !request.MayAskFar() && request.GetGetTenant() == nil {
+		answer(&routerpb.Answer{Response: pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response()})
+		return
+	}
+	request.Far = false
+	held := quota.Holding{Payer: quota.PayerFor(q.Actor, request), Bytes: quota.Weight(request, request.SizeVT())}
+	if !r.jobs.passedMemory.Reserve(held) {
+		answer(&routerpb.Answer{Response: r.jobs.errNoMemory().Response()})
+		return
+	}
+	deadline := r.m.Now().Add(farViewWait)
+	do := func() {
+		r.Do(q.Actor, request, func(response *pb.Response) {
+			r.jobs.answerRead(asker{r.farView.line, from.Peer}, held, deadline, &routerpb.Answer{Response: response}, answer)
+		})
+	}
+	if r.jobs.intake.enter() {
+		do()
+	} else {
+		r.jobs.intake.wait(held.Payer, do)
+	}
+}
+
+func (r *Router) hearVouch(q *routerpb.Question, answer func(*routerpb.Answer)) {
+	if r.peers.refuseIfLate(q, answer) {
+		return
+	}
+	r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
+	r.host.VouchDisks()
+	r.Mirror.VouchDisks()
+	answer(&routerpb.Answer{})
 }

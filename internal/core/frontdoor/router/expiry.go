@@ -15,29 +15,37 @@ import (
 // transit is the longest that a change may be on its way. It leaves a far write time to cross the link.
 const transit = limits.FarWriteWait / 2
 
+// peers is the line to the other routers of the region, with what is known of their clocks.
+type peers struct {
+	m machine.Machine
+
+	line   *line
+	clocks map[machine.Peer]*machine.PeerClock
+}
+
 // askInTime asks for a change that must start by a deadline, and waits for its answer for a grace beyond that. If the receiver
 // finds it late, that is most often because this node had no recent reading of its clock. The refusal brings one, so it is asked once more.
-func (r *Router) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
-	r.askExpiring(to, q, deadline, grace, func(a *routerpb.Answer) {
-		if a.GetLate() && r.m.Now() < deadline {
-			r.askExpiring(to, q, deadline, grace, done)
+func (p *peers) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
+	p.askExpiring(to, q, deadline, grace, func(a *routerpb.Answer) {
+		if a.GetLate() && p.m.Now() < deadline {
+			p.askExpiring(to, q, deadline, grace, done)
 		} else {
 			done(a)
 		}
 	})
 }
 
-func (r *Router) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
-	clock := r.clocks[to]
+func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
+	clock := p.clocks[to]
 	if clock == nil {
 		clock = &machine.PeerClock{}
-		r.clocks[to] = clock
+		p.clocks[to] = clock
 	}
-	q.PatienceMs = uint32(deadline.Sub(r.m.Now()).Milliseconds())
+	q.PatienceMs = uint32(deadline.Sub(p.m.Now()).Milliseconds())
 	q.Life, q.Expiry = clock.Life, int64(clock.AtLeast(deadline))
-	r.line.Ask(to, q, deadline.Add(grace), func(a *routerpb.Answer) {
+	p.line.Ask(to, q, deadline.Add(grace), func(a *routerpb.Answer) {
 		if a.GetLife() != 0 {
-			clock.Observe(a.Life, machine.Instant(a.Clock), r.m.Now())
+			clock.Observe(a.Life, machine.Instant(a.Clock), p.m.Now())
 		}
 		done(a)
 	})
@@ -53,17 +61,17 @@ func patienceOf(q *routerpb.Question) time.Duration {
 }
 
 // refuseIfLate answers a change that may have been on its way for too long, and reports whether it did.
-func (r *Router) refuseIfLate(q *routerpb.Question, answer func(*routerpb.Answer)) bool {
-	if q.Life == r.m.Self().Life && r.m.Now().Sub(askedAt(q)) < min(transit, patienceOf(q)/2) {
+func (p *peers) refuseIfLate(q *routerpb.Question, answer func(*routerpb.Answer)) bool {
+	if q.Life == p.m.Self().Life && p.m.Now().Sub(askedAt(q)) < min(transit, patienceOf(q)/2) {
 		return false
 	}
-	why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "it took too long to reach node %s; try again", r.m.Self().Name)
-	answer(r.clocked(&routerpb.Answer{Response: why.Response(), Declined: true, Late: true}))
+	why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "it took too long to reach node %s; try again", p.m.Self().Name)
+	answer(p.clocked(&routerpb.Answer{Response: why.Response(), Declined: true, Late: true}))
 	return true
 }
 
-func (r *Router) clocked(a *routerpb.Answer) *routerpb.Answer {
-	a.Life, a.Clock = r.m.Self().Life, int64(r.m.Now())
+func (p *peers) clocked(a *routerpb.Answer) *routerpb.Answer {
+	a.Life, a.Clock = p.m.Self().Life, int64(p.m.Now())
 	return a
 }
 

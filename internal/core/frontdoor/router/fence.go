@@ -35,32 +35,26 @@ import (
 
 // mayPropose is the check before the commit. It checks the lease, and all else that a proposal needs. If it says no,
 // it has dealt with the job.
-func (r *Router) mayPropose(j *job, s *shard.Shard) bool {
-	standing := r.Lease.Standing()
+func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
+	standing := w.lease.Standing()
 	request := j.GetRequest()
 	needsLink := request.GetCommit().GetBoth()
-	if create := request.GetCreateTenant(); create != nil && create.Home != r.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
+	if create := request.GetCreateTenant(); create != nil && create.Home != w.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
 		_, epoch, _ := s.Owner(create.Tenant)
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch {
-	case !r.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
-		r.hesitate(j, r.errFenced(), standing.Deposed != r.region)
-	case !r.hasRoom(j):
-	case needsLink && !r.Mirror.Linked(s.ID):
-		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", r.region.Other().Name()), standing.LinkUp)
-	case r.m.Now() >= j.deadline:
-		r.expire(j) // a far write, above all, is never proposed late
+	case !w.fence.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
+		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
+	case !w.hasRoom(j):
+	case needsLink && !w.mirror.Linked(s.ID):
+		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", w.region.Other().Name()), standing.LinkUp)
+	case w.m.Now() >= j.deadline:
+		w.jobs.expire(j) // a far write, above all, is never proposed late
 	default:
 		return true
 	}
 	return false
-}
-
-// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
-func (r *Router) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
-	a := s.Account()
-	return r.Lease.Holds(ownership.Term(a.Term).Tolerates(r.region)) && !standing.Skip.Fences(a.TakeoverId)
 }
 
 // acknowledge is the check after the commit. The process may have been paused since the first check, for
@@ -69,16 +63,41 @@ func (r *Router) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 //
 // The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
 // demands, but only if some directory still remembers it, and the ruler may have lost its disks.
-func (r *Router) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && (!r.Lease.Holds(result.Term.Tolerates(r.region)) || r.Lease.Lapses() != j.lapses) {
-		e := r.errFenced()
+func (w *writer) acknowledge(j *job, result shard.Result) {
+	if result.Term != 0 && (!w.lease.Holds(result.Term.Tolerates(w.region)) || w.lease.Lapses() != j.lapses) {
+		e := w.fence.errFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
-		r.refuse(j, e)
+		w.jobs.refuse(j, e)
 		return
 	}
-	r.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
+	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
 }
 
-func (r *Router) errFenced() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", r.region.Name(), r.region.Other().Name())
+// fence says what the region's lease allows just now. The other parts ask it too, since an answer must say when it
+// was given without a lease.
+type fence struct {
+	region pb.Region
+	lease  lease.Holder
 }
+
+// leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
+func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
+	a := s.Account()
+	return f.lease.Holds(ownership.Term(a.Term).Tolerates(f.region)) && !standing.Skip.Fences(a.TakeoverId)
+}
+
+func (f *fence) errFenced() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_FENCED, "%s does not hold the right to write just now; use %s, or try again", f.region.Name(), f.region.Other().Name())
+}
+
+func (f *fence) unconfirmed() bool { return !f.lease.Holds(f.lease.Standing().Term) }
+
+// soonConfirmed reports whether a shard is only waiting for a word that is on its way.
+func (f *fence) soonConfirmed(s *shard.Shard) bool {
+	standing := f.lease.Standing()
+	return s.Account().Waiting && standing.Deposed != f.region && (standing.LinkUp || standing.Term == 0)
+}
+
+// ledgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.
+// A region without its lease may itself have been taken over.
+func (f *fence) ledgerSettled() bool { return !f.lease.Standing().Deposed.Valid() && !f.unconfirmed() }

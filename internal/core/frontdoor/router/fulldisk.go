@@ -16,16 +16,16 @@ import (
 const roomLasts = 8 * time.Second
 
 // hasRoom reports whether the disk can take a write now. If it says no, it has dealt with the job.
-func (r *Router) hasRoom(j *job) bool {
+func (w *writer) hasRoom(j *job) bool {
 	switch request := j.GetRequest(); {
-	case request == nil || !r.host.Pressure().DiskFull:
+	case request == nil || !w.host.Pressure().DiskFull:
 		return true
 	case request.GetSetQuota() != nil: // it is what keeps a runaway tenant from taking the room again
 		return true
 	case !request.GetCommit().OnlyDeletes():
-		r.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", r.m.Self().Name))
-	case r.m.Now() < r.nextDelete:
-		r.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", r.m.Self().Name))
+		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", w.m.Self().Name))
+	case w.m.Now() < w.nextDelete:
+		w.jobs.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", w.m.Self().Name))
 	default:
 		return true
 	}
@@ -34,8 +34,8 @@ func (r *Router) hasRoom(j *job) bool {
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
 // function that it returns corrects that, once the write has been applied.
-func (r *Router) takeRoom(request *pb.Request, mayReplace int) (applied func(shard.Result)) {
-	p := r.host.Pressure()
+func (w *writer) takeRoom(request *pb.Request, mayReplace int) (applied func(shard.Result)) {
+	p := w.host.Pressure()
 	if !p.DiskFull {
 		return func(shard.Result) {}
 	}
@@ -44,8 +44,8 @@ func (r *Router) takeRoom(request *pb.Request, mayReplace int) (applied func(sha
 	}
 	own := request.SizeVT()
 	most := timeFor(own + mayReplace)
-	r.nextDelete = max(r.nextDelete, r.m.Now().Add(-roomLasts/8)).Add(most)
+	w.nextDelete = max(w.nextDelete, w.m.Now().Add(-roomLasts/8)).Add(most)
 	return func(result shard.Result) {
-		r.nextDelete = r.nextDelete.Add(timeFor(own+result.ReadBytes) - most)
+		w.nextDelete = w.nextDelete.Add(timeFor(own+result.ReadBytes) - most)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -15,13 +17,23 @@ import (
 // shardsAtOnce bounds the scans that one request has running in the region.
 const shardsAtOnce = 16
 
+// gatherer answers the requests that take more than one group, by asking each and combining their answers.
+type gatherer struct {
+	lease lease.Holder
+
+	local   *localReplicas
+	fence   *fence
+	jobs    *dispatcher
+	surveys *surveys
+}
+
 // gather puts a request to every shard, and calls done with all the answers or reply with the first refusal.
-func (r *Router) gather(actor string, request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
+func (g *gatherer) gather(actor string, request *pb.Request, reply func(*pb.Response), done func([]*pb.Response)) {
 	// Neighbouring shards share machines, so they are taken in strides.
 	var order []uint32
-	stride := (len(r.shards) + shardsAtOnce - 1) / shardsAtOnce
+	stride := (len(g.local.shards) + shardsAtOnce - 1) / shardsAtOnce
 	for first := range stride {
-		for id := first; id < len(r.shards); id += stride {
+		for id := first; id < len(g.local.shards); id += stride {
 			order = append(order, uint32(id))
 		}
 	}
@@ -33,7 +45,7 @@ func (r *Router) gather(actor string, request *pb.Request, reply func(*pb.Respon
 		}
 		id := order[0]
 		order = order[1:]
-		r.askShard(actor, id, request, func(response *pb.Response) {
+		g.jobs.askShard(actor, id, request, func(response *pb.Response) {
 			responses[id] = response
 			left--
 			switch {
@@ -53,26 +65,26 @@ func (r *Router) gather(actor string, request *pb.Request, reply func(*pb.Respon
 	}
 }
 
-func (r *Router) digest(actor string, request *pb.Request, reply func(*pb.Response)) {
+func (g *gatherer) digest(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if id := request.GetDigest().Shard; id != nil {
-		r.askShard(actor, *id, request, reply)
+		g.jobs.askShard(actor, *id, request, reply)
 		return
 	}
-	r.gather(actor, request, reply, func(responses []*pb.Response) {
+	g.gather(actor, request, reply, func(responses []*pb.Response) {
 		var digests []*pb.DigestResponse
 		for _, response := range responses {
 			digests = append(digests, response.GetDigest())
 		}
-		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
+		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
 	})
 }
 
 // listTakeovers adds up what each shard knows of each takeover.
-func (r *Router) listTakeovers(actor string, request *pb.Request, reply func(*pb.Response)) {
+func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*pb.Response)) {
 	compare := func(a, b *pb.Takeover) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.From, b.From), cmp.Compare(a.Reason, b.Reason))
 	}
-	r.gather(actor, request, reply, func(responses []*pb.Response) {
+	g.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Takeover
 		listedBy := map[*pb.Takeover]int{}
 		for _, response := range responses {
@@ -94,29 +106,29 @@ func (r *Router) listTakeovers(actor string, request *pb.Request, reply func(*pb
 				sum.UnixMs = min(sum.UnixMs, t.UnixMs)
 			}
 		}
-		standing := r.Lease.Standing()
+		standing := g.lease.Standing()
 		for _, t := range all {
 			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
-			if standing.Deposed.Valid() && t.Term >= standing.Term && listedBy[t] < len(r.shards) {
+			if standing.Deposed.Valid() && t.Term >= standing.Term && listedBy[t] < len(g.local.shards) {
 				t.Complete = false
 			}
 		}
 		slices.SortStableFunc(all, func(a, b *pb.Takeover) int {
 			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.UnixMs, b.UnixMs))
 		})
-		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: all}}})
+		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: all}}})
 	})
 }
 
 // paging fills one page of a list that runs through the shards in order. Its cursor is a shard's
 // number, a dot, and that shard's own cursor.
 type paging[T interface{ SizeVT() int }] struct {
-	router *Router
-	actor  string
-	reply  func(*pb.Response)
-	ask    func(cursor string, limit uint32) *pb.Request
-	unwrap func(*pb.Response) (items []T, next string)
-	wrap   func(items []T, next string) *pb.Response
+	gatherer *gatherer
+	actor    string
+	reply    func(*pb.Response)
+	ask      func(cursor string, limit uint32) *pb.Request
+	unwrap   func(*pb.Response) (items []T, next string)
+	wrap     func(items []T, next string) *pb.Response
 
 	items []T
 	size  int
@@ -124,7 +136,7 @@ type paging[T interface{ SizeVT() int }] struct {
 
 func (p *paging[T]) start(cursor string, limit uint32) {
 	number, inner, _ := strings.Cut(cmp.Or(cursor, "0"), ".")
-	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= len(p.router.shards) {
+	if id, err := strconv.ParseUint(number, 10, 32); err != nil || int(id) >= len(p.gatherer.local.shards) {
 		p.reply(shard.BadCursor().Response())
 	} else {
 		p.fill(uint32(id), inner, limits.Page(limit))
@@ -132,7 +144,7 @@ func (p *paging[T]) start(cursor string, limit uint32) {
 }
 
 func (p *paging[T]) fill(id uint32, cursor string, room int) {
-	p.router.askShard(p.actor, id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
+	p.gatherer.jobs.askShard(p.actor, id, p.ask(cursor, uint32(room)), func(response *pb.Response) {
 		if response.GetError() != nil {
 			p.reply(response)
 			return
@@ -145,7 +157,7 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 		switch {
 		case next != "":
 			next = fmt.Sprintf("%d.%s", id, next)
-		case int(id)+1 == len(p.router.shards):
+		case int(id)+1 == len(p.gatherer.local.shards):
 		case len(items) < room && p.size < limits.PageBytes:
 			p.fill(id+1, "", room-len(items))
 			return
@@ -153,19 +165,19 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 			next = fmt.Sprintf("%d.", id+1)
 		}
 		page := p.wrap(p.items, next)
-		page.Unconfirmed = p.router.unconfirmed()
+		page.Unconfirmed = p.gatherer.fence.unconfirmed()
 		p.reply(page)
 	})
 }
 
-func (r *Router) listTenants(actor string, q *pb.ListTenantsRequest, reply func(*pb.Response)) {
+func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply func(*pb.Response)) {
 	(&paging[*pb.Tenant]{
-		router: r, actor: actor, reply: reply,
+		gatherer: g, actor: actor, reply: reply,
 		ask: func(cursor string, limit uint32) *pb.Request {
 			return &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: q.Owner, Cursor: cursor, Limit: limit}}}
 		},
-		unwrap: func(r *pb.Response) ([]*pb.Tenant, string) {
-			return r.GetListTenants().GetItems(), r.GetListTenants().GetNext()
+		unwrap: func(response *pb.Response) ([]*pb.Tenant, string) {
+			return response.GetListTenants().GetItems(), response.GetListTenants().GetNext()
 		},
 		wrap: func(items []*pb.Tenant, next string) *pb.Response {
 			return &pb.Response{Body: &pb.Response_ListTenants{ListTenants: &pb.ListTenantsResponse{Items: items, Next: next}}}
@@ -173,18 +185,14 @@ func (r *Router) listTenants(actor string, q *pb.ListTenantsRequest, reply func(
 	}).start(q.Cursor, q.Limit)
 }
 
-// ledgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.
-// A region without its lease may itself have been taken over.
-func (r *Router) ledgerSettled() bool { return !r.Lease.Standing().Deposed.Valid() && !r.unconfirmed() }
-
-func (r *Router) listStranded(actor string, q *pb.ListStrandedRequest, reply func(*pb.Response)) {
+func (g *gatherer) listStranded(actor string, q *pb.ListStrandedRequest, reply func(*pb.Response)) {
 	ask := func(cursor string, limit uint32) *pb.Request {
 		page := &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Kind: q.Kind, Cursor: cursor, Limit: limit}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
-	complete := r.ledgerSettled()
+	complete := g.fence.ledgerSettled()
 	if q.Tenant != "" {
-		r.askShard(actor, r.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
+		g.jobs.askShard(actor, g.local.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
 			if page := response.GetListStranded(); page != nil {
 				page.Complete = page.Complete && complete
 			}
@@ -193,13 +201,33 @@ func (r *Router) listStranded(actor string, q *pb.ListStrandedRequest, reply fun
 		return
 	}
 	(&paging[*pb.StrandedWrite]{
-		router: r, actor: actor, reply: reply, ask: ask,
-		unwrap: func(r *pb.Response) ([]*pb.StrandedWrite, string) {
-			complete = complete && r.GetListStranded().GetComplete()
-			return r.GetListStranded().GetItems(), r.GetListStranded().GetNext()
+		gatherer: g, actor: actor, reply: reply, ask: ask,
+		unwrap: func(response *pb.Response) ([]*pb.StrandedWrite, string) {
+			complete = complete && response.GetListStranded().GetComplete()
+			return response.GetListStranded().GetItems(), response.GetListStranded().GetNext()
 		},
 		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {
 			return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: items, Next: next, Complete: complete}}}
 		},
 	}).start(q.Cursor, q.Limit)
+}
+
+// setQuota goes to the tenant's owner as a write does. This region's directory then records it in the audit trail.
+func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.jobs.askGroup(g.local.shardOf(request.Tenant()), actor, request, func(response *pb.Response) {
+		if e := response.GetError(); e != nil && !e.OutcomeUnknown {
+			reply(response)
+			return
+		}
+		response = response.CloneVT() // The original lasts only until this function returns.
+		g.jobs.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(response) })
+	})
+}
+
+// vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
+// once the directory can record again, and in each node's log regardless.
+func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.surveys.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_VouchDisks{VouchDisks: &routerpb.VouchDisks{}}}, true, func([]*routerpb.Answer) {
+		g.jobs.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(done()) })
+	})
 }

@@ -10,7 +10,7 @@ import (
 // one that old disks have forgotten. To a copy they look alike. Only the leader in the token's own
 // region can tell: after a barrier it has all that its region has, and while the link flows, all
 // that the other has of its log. The read goes on waiting meanwhile.
-func (r *Router) inquire(j *job, s *shard.Shard) {
+func (r *reader) inquire(j *job, s *shard.Shard) {
 	request := j.GetRequest()
 	origin, strange := s.StrangeToken(request)
 	if !strange {
@@ -19,15 +19,15 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 	probe := probeOf(request)
 	heed := func(response *pb.Response) {
 		if response.GetError().GetCode() == pb.Code_CODE_LOST {
-			r.respond(j, response)
+			r.jobs.respond(j, response)
 		}
 	}
-	switch leader, known := r.Directory.Resolve(s.Status().Leader); {
+	switch leader, known := r.directory.Resolve(s.Status().Leader); {
 	case origin != r.region:
-		r.askFar(j.Actor, probe, heed)
+		r.farView.askFar(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
-			if _, strange := s.StrangeToken(request); err == nil && strange && r.Mirror.Linked(s.ID) {
+			if _, strange := s.StrangeToken(request); err == nil && strange && r.mirror.Linked(s.ID) {
 				heed(shard.LostToken().Response())
 			}
 		})
@@ -35,28 +35,28 @@ func (r *Router) inquire(j *job, s *shard.Shard) {
 		q := &routerpb.Question{
 			Actor: j.Actor, Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
 		}
-		r.line.AskInTurn(leader, j.payer, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+		r.peers.line.AskInTurn(leader, j.payer, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
 	}
 }
 
 // inquireKeyless answers, at the leader, a read whose token is of no key that the shard has. The
 // token's own region has every key of its log, once the peer shard agrees with that log. A token that
 // fits none was lost with the disks that held its key, or is forged and named no write to begin with.
-func (r *Router) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
+func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	switch origin, strange := s.StrangeToken(j.GetRequest()); {
-	case origin != r.region && r.Mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.passRemote(j, notYet):
+	case origin != r.region && r.mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.remote.passRemote(j, notYet):
 		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
-		r.askFar(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
+		r.farView.askFar(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}
-			r.respond(j, response)
+			r.jobs.respond(j, response)
 		})
-	case strange && r.Mirror.Linked(s.ID):
-		r.refuse(j, shard.LostToken())
+	case strange && r.mirror.Linked(s.ID):
+		r.jobs.refuse(j, shard.LostToken())
 	default:
-		r.respond(j, notYet)
+		r.jobs.respond(j, notYet)
 	}
 }
 

@@ -37,13 +37,13 @@ func (in *intake) wait(payer quota.Payer, step func()) *quota.Place[func()] {
 
 // inTurn takes a further step of a job, in its payer's turn. One event can set off any number of jobs, as when a
 // shard gets a leader or an entry that they all waited for, and their steps are as much a flood as their starts were.
-func (r *Router) inTurn(j *job, step func(*job)) {
+func (d *dispatcher) inTurn(j *job, step func(*job)) {
 	switch {
 	case j.answered():
-	case r.intake.enter():
+	case d.intake.enter():
 		step(j)
 	default:
-		j.step = r.intake.wait(j.payer, func() {
+		j.step = d.intake.wait(j.payer, func() {
 			if !j.answered() {
 				step(j)
 			}

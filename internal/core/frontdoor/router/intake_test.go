@@ -14,20 +14,20 @@ import (
 func TestAPassedJobIsChargedForAsLongAsItIsInAQueue(t *testing.T) {
 	for _, queue := range []string{"the loop's", "the reads'"} {
 		m := sim.NewWorld(1).Start("east-0", machine.Peer{Site: machine.East}, 0)
-		r := &Router{m: m, intake: intake{m: m, started: leastPerTurn}, passedMemory: quota.NewMemory(leastPassedBytes)}
-		r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
+		d := &dispatcher{m: m, reads: &readQueue{m: m}, intake: intake{m: m, started: leastPerTurn}, passedMemory: quota.NewMemory(leastPassedBytes)}
+		line := call.NewLine(m, machine.TopicCall, func(machine.Sender, *routerpb.Question, func(*routerpb.Answer)) {})
 		j := clientJob(0, "shop", &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme"}}}, nil)
-		j.source, j.asker, j.reply = nearNode, asker{line: r.line}, func(*routerpb.Answer) {}
-		if r.receive(j); queue == "the reads'" {
-			r.intake.waiting.Pop(j.payer)
-			r.queueRead(j, nil)
+		j.source, j.asker, j.reply = nearNode, asker{line: line}, func(*routerpb.Answer) {}
+		if d.receive(j); queue == "the reads'" {
+			d.intake.waiting.Pop(j.payer)
+			(&reader{reads: d.reads}).queueRead(j, nil)
 		}
-		queued := func() bool { return !r.intake.waiting.Empty() || !r.reads.waiting.Empty() }
-		if !queued() || r.passedMemory.Held() == 0 {
-			t.Errorf("it should be in %s queue and hold memory; it holds %d bytes", queue, r.passedMemory.Held())
+		queued := func() bool { return !d.intake.waiting.Empty() || !d.reads.waiting.Empty() }
+		if !queued() || d.passedMemory.Held() == 0 {
+			t.Errorf("it should be in %s queue and hold memory; it holds %d bytes", queue, d.passedMemory.Held())
 		}
-		if r.expire(j); queued() || r.passedMemory.Held() != 0 {
-			t.Errorf("it has expired, and should have left %s queue and hold nothing; it holds %d bytes", queue, r.passedMemory.Held())
+		if d.expire(j); queued() || d.passedMemory.Held() != 0 {
+			t.Errorf("it has expired, and should have left %s queue and hold nothing; it holds %d bytes", queue, d.passedMemory.Held())
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -121,17 +122,37 @@ func (j *job) grace() time.Duration {
 	return max(limits.OutcomeWait, limits.TimeForSize(j.GetRequest().SizeVT()))
 }
 
-func (r *Router) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
-	if int(id) >= len(r.shards) {
-		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(r.shards)).Response())
-		return
-	}
-	r.askGroup(id, actor, request, reply)
+// dispatcher sees each job from its start to its one answer. It hands every step to the reader, the writer or the
+// order runner, holds the job between steps, and ends it when its time runs out.
+type dispatcher struct {
+	m         machine.Machine
+	deadlines *machine.Deadlines
+	lease     lease.Holder
+
+	local       *localReplicas
+	fence       *fence
+	peers       *peers
+	reads       *readQueue
+	reader      *reader
+	writer      *writer
+	orderRunner *orderRunner
+
+	intake       intake
+	pauses       map[uint32]*pause // by group
+	passedMemory *quota.Memory     // of the requests that other nodes have passed on
 }
 
-func (r *Router) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
+func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
+	if int(id) >= len(d.local.shards) {
+		reply(pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %d; this cluster has %d", id, len(d.local.shards)).Response())
+		return
+	}
+	d.askGroup(id, actor, request, reply)
+}
+
+func (d *dispatcher) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
 	j := clientJob(group, actor, request, reply)
-	r.start(j, j.patience())
+	d.start(j, j.patience())
 }
 
 func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
@@ -141,48 +162,48 @@ func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.R
 	}
 }
 
-func (r *Router) start(j *job, patience time.Duration) {
-	j.began = r.m.Now()
+func (d *dispatcher) start(j *job, patience time.Duration) {
+	j.began = d.m.Now()
 	j.deadline = j.began.Add(patience)
 	if request := j.GetRequest(); request != nil {
 		j.payer = quota.PayerFor(j.Actor, request)
 	}
 	if j.source == client {
-		r.advance(j)
+		d.advance(j)
 	} else {
-		r.receive(j)
+		d.receive(j)
 	}
 	if !j.answered() {
-		j.timeout = r.deadlines.At(j.deadline, func() { r.expire(j) })
+		j.timeout = d.deadlines.At(j.deadline, func() { d.expire(j) })
 	}
 }
 
 // advance takes a job's next step.
-func (r *Router) advance(j *job) {
+func (d *dispatcher) advance(j *job) {
 	switch {
 	case j.answered():
-	case j.hops > 0 && r.m.Now() >= j.deadline:
-		r.expire(j)
+	case j.hops > 0 && d.m.Now() >= j.deadline:
+		d.expire(j)
 	case j.isOrder():
-		r.order(j)
+		d.orderRunner.order(j)
 	case j.changes():
-		r.write(j)
+		d.writer.write(j)
 	default:
-		r.read(j)
+		d.reader.read(j)
 	}
 }
 
-func (r *Router) expire(j *job) {
+func (d *dispatcher) expire(j *job) {
 	switch {
 	case j.answered():
-	case j.out && r.m.Now() < j.deadline.Add(j.grace()):
-		j.timeout = r.deadlines.At(j.deadline.Add(j.grace()), func() { r.expire(j) })
+	case j.out && d.m.Now() < j.deadline.Add(j.grace()):
+		j.timeout = d.deadlines.At(j.deadline.Add(j.grace()), func() { d.expire(j) })
 	case j.out:
-		r.refuse(j, errNoAnswer())
+		d.refuse(j, errNoAnswer())
 	case j.isWrite() && j.source != client:
-		r.decline(j, j.whyLate()) // The node that passed it on may have more time than it gave this one.
+		d.decline(j, j.whyLate()) // The node that passed it on may have more time than it gave this one.
 	default:
-		r.respond(j, j.whyLate())
+		d.respond(j, j.whyLate())
 	}
 }
 
@@ -205,17 +226,17 @@ func errNoAnswer() *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "no answer came in time; retry, a write with the same idempotency key")
 }
 
-func (r *Router) refuse(j *job, e *pb.Error) { r.respond(j, e.Response()) }
-func (r *Router) respond(j *job, response *pb.Response) {
-	r.finish(j, &routerpb.Answer{Response: response})
+func (d *dispatcher) refuse(j *job, e *pb.Error) { d.respond(j, e.Response()) }
+func (d *dispatcher) respond(j *job, response *pb.Response) {
+	d.finish(j, &routerpb.Answer{Response: response})
 }
 
 // decline gives a job back to the node that sent it.
-func (r *Router) decline(j *job, why *pb.Response) {
-	r.finish(j, &routerpb.Answer{Response: why, Declined: !j.uncertain})
+func (d *dispatcher) decline(j *job, why *pb.Response) {
+	d.finish(j, &routerpb.Answer{Response: why, Declined: !j.uncertain})
 }
 
-func (r *Router) finish(j *job, a *routerpb.Answer) {
+func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
 	if j.answered() {
 		return
 	}
@@ -223,19 +244,30 @@ func (r *Router) finish(j *job, a *routerpb.Answer) {
 		e.OutcomeUnknown = true
 	}
 	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED {
-		e.LinkCut = r.Lease.Standing().LinkCut
+		e.LinkCut = d.lease.Standing().LinkCut
 	}
 	if !j.changes() && j.source == client {
-		a.Response.Unconfirmed = a.Response.Unconfirmed || r.unconfirmed()
+		a.Response.Unconfirmed = a.Response.Unconfirmed || d.fence.unconfirmed()
 	}
 	if j.changes() && j.source == nearNode {
-		r.clocked(a)
+		d.peers.clocked(a)
 	}
 	a.Floor = j.confirmed
 	reply := j.reply
 	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
 	j.timeout.Cancel()
-	r.intake.waiting.Remove(j.step)
+	d.intake.waiting.Remove(j.step)
 	j.readingIn.Remove(j.reading)
 	reply(a)
+}
+
+// fetchTenant brings a tenant into its shard's cache, and then takes the job's step again.
+func (d *dispatcher) fetchTenant(j *job, s *shard.Shard, tenant string) {
+	d.reads.lookUp(j, func() bool { return s.FetchTenant(tenant) }, func(fetched bool) {
+		if fetched {
+			d.advance(j)
+		} else {
+			d.later(j, s.NotCaughtUp())
+		}
+	})
 }

@@ -12,14 +12,14 @@ import (
 )
 
 // listLosses lists every shard's possible losses, by when their windows ended. A cursor is an index in that list.
-func (r *Router) listLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
+func (g *gatherer) listLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
 	q := request.GetListLosses()
 	first, err := strconv.ParseUint(cmp.Or(q.Cursor, "0"), 10, 64)
 	if err != nil {
 		reply(shard.BadCursor().Response())
 		return
 	}
-	r.gather(actor, request, reply, func(responses []*pb.Response) {
+	g.gather(actor, request, reply, func(responses []*pb.Response) {
 		var all []*pb.Loss
 		for _, response := range responses {
 			losses := response.GetListLosses().GetItems()
@@ -37,35 +37,35 @@ func (r *Router) listLosses(actor string, request *pb.Request, reply func(*pb.Re
 				page.Items = append(page.Items, all[i])
 			}
 		}
-		reply(&pb.Response{Unconfirmed: r.unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: page}})
+		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_ListLosses{ListLosses: page}})
 	})
 }
 
 // clearLosses has the directory audit the order first, so that no alarm ends without a trace.
-func (r *Router) clearLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
+func (g *gatherer) clearLosses(actor string, request *pb.Request, reply func(*pb.Response)) {
 	byShard := map[uint32][]string{}
 	for _, id := range request.GetClearLosses().GetIds() {
 		number, ok := shard.OfLoss(id)
-		if !ok || int(number) >= len(r.shards) {
+		if !ok || int(number) >= len(g.local.shards) {
 			reply(shard.NoSuchLoss(id).Response())
 			return
 		}
 		byShard[number] = append(byShard[number], id)
 	}
-	r.askGroup(directoryGroup, actor, request, func(audited *pb.Response) {
+	g.jobs.askGroup(directoryGroup, actor, request, func(audited *pb.Response) {
 		if audited.GetError() != nil || len(byShard) == 0 {
 			reply(audited)
 		} else {
-			r.clearInShards(actor, byShard, reply)
+			g.clearInShards(actor, byShard, reply)
 		}
 	})
 }
 
-func (r *Router) clearInShards(actor string, byShard map[uint32][]string, reply func(*pb.Response)) {
+func (g *gatherer) clearInShards(actor string, byShard map[uint32][]string, reply func(*pb.Response)) {
 	left, outcome := len(byShard), done()
 	for _, number := range slices.Sorted(maps.Keys(byShard)) {
 		request := &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: byShard[number]}}}
-		r.askGroup(number, actor, request, func(response *pb.Response) {
+		g.jobs.askGroup(number, actor, request, func(response *pb.Response) {
 			if e := response.GetError(); e != nil {
 				e.OutcomeUnknown = e.OutcomeUnknown || len(byShard) > 1 // other shards may have cleared theirs
 				outcome = response

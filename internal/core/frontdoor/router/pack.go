@@ -28,7 +28,7 @@ type arrival struct {
 func (r *Router) arrive(request *pb.Request) arrival {
 	a := arrival{request: request}
 	if commit := request.GetCommit(); commit != nil && !request.Far && commit.SizeVT() <= mostPackedOnArrival {
-		if s := r.shards[r.shardOf(commit.Tenant)].Load(); s != nil && s.Takes(commit.Tenant) {
+		if s := r.local.shards[r.local.shardOf(commit.Tenant)].Load(); s != nil && s.Takes(commit.Tenant) {
 			a.packed = s.Pack(commit)
 		}
 	}
@@ -36,7 +36,7 @@ func (r *Router) arrive(request *pb.Request) arrival {
 }
 
 // pack sees that an admitted commit is packed, and reports whether it is now. If not, it calls done once it is.
-func (r *Router) pack(j *job, s *shard.Shard, done func()) bool {
+func (w *writer) pack(j *job, s *shard.Shard, done func()) bool {
 	commit := j.GetRequest().GetCommit()
 	switch {
 	case commit == nil || j.packed != nil:
@@ -44,7 +44,7 @@ func (r *Router) pack(j *job, s *shard.Shard, done func()) bool {
 		j.packed = s.Pack(commit)
 	default:
 		var packed *shard.PackedCommit
-		r.m.Go(func() { packed = s.Pack(commit) }, func() {
+		w.m.Go(func() { packed = s.Pack(commit) }, func() {
 			if !j.answered() {
 				j.packed = packed
 			}

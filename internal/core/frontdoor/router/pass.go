@@ -5,17 +5,33 @@ import (
 
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// relay passes a job to another node of the region, and decides what follows from its answer or its silence.
+type relay struct {
+	m         machine.Machine
+	deadlines *machine.Deadlines
+	directory *directory.Service
+
+	local       *localReplicas
+	peers       *peers
+	leaderWatch *leaderWatch
+	jobs        *dispatcher
+	remote      *remoteReads
+
+	floors []uint64 // by shard: an index that covers all that was committed before this process started
+}
+
 // pass hands a job that this node cannot serve to one that may: the leader if this node knows it,
 // and otherwise each of the group's copies in turn.
-func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
+func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 	if j.source != client {
-		r.decline(j, why)
+		r.jobs.decline(j, why)
 		return
 	}
 	if j.fallback == nil {
@@ -24,23 +40,23 @@ func (r *Router) pass(j *job, local *shard.Shard, why *pb.Response) {
 	to, ok := r.nextHop(j, local)
 	j.hops++
 	if !ok {
-		r.pause(j)
+		r.jobs.pause(j)
 		return
 	}
 	if j.GetRequest() == nil || j.isOrder() { // Only an admin can cause these.
 		r.ask(j, local, to)
 		return
 	}
-	r.line.Await(to, j.payer, call.By(min(j.deadline, r.m.Now().Add(hopPatience))), func(room bool) {
+	r.peers.line.Await(to, j.payer, call.By(min(j.deadline, r.m.Now().Add(hopPatience))), func(room bool) {
 		if room && !j.answered() {
 			r.ask(j, local, to)
 		} else {
-			r.inTurn(j, r.advance)
+			r.jobs.inTurn(j, r.jobs.advance)
 		}
 	})
 }
 
-func (r *Router) ask(j *job, local *shard.Shard, to machine.Peer) {
+func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 	now := r.m.Now()
 	passed := func(a *routerpb.Answer) {
 		// A write that took so long to reach a node that answers has queued on its way there.
@@ -51,14 +67,14 @@ func (r *Router) ask(j *job, local *shard.Shard, to machine.Peer) {
 	if j.out = j.changes(); j.out {
 		switch {
 		case j.isOrder() && j.repeatable():
-			passed = r.watchDirectoryLeader(to, passed)
+			passed = r.leaderWatch.watchDirectoryLeader(to, passed)
 		case !j.isOrder() && local == nil:
-			passed = r.watchDelegate(to, j.Group, passed)
+			passed = r.leaderWatch.watchDelegate(to, j.Group, passed)
 		}
-		r.askInTime(to, j.Question, deadline, grace, passed)
+		r.peers.askInTime(to, j.Question, deadline, grace, passed)
 	} else {
 		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
-		r.line.Ask(to, j.Question, deadline, passed)
+		r.peers.line.Ask(to, j.Question, deadline, passed)
 	}
 }
 
@@ -75,7 +91,7 @@ func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Du
 	return j.deadline, j.grace()
 }
 
-func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
+func (r *relay) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	if j.answered() {
 		return
 	}
@@ -94,40 +110,40 @@ func (r *Router) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	case a == nil && !j.repeatable():
 		r.giveUp(j)
 	case a == nil:
-		r.inTurn(j, r.advance)
+		r.jobs.inTurn(j, r.jobs.advance)
 	case a.Declined:
 		j.fallback, j.queued = a.Response, j.queued || a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED
 		r.declined(j, to)
 	default:
-		r.finish(j, a)
+		r.jobs.finish(j, a)
 	}
 }
 
 // declined finds a job another node. A copy here says who leads now, or will be the first to hear.
-func (r *Router) declined(j *job, by machine.Peer) {
-	if j.isOrder() || !j.changes() || r.shards[j.Group].Load() == nil {
-		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.inTurn(j, r.advance) })
-	} else if leader, known := r.Directory.Resolve(r.leaders[j.Group]); known && leader != by {
-		r.advance(j)
+func (r *relay) declined(j *job, by machine.Peer) {
+	if j.isOrder() || !j.changes() || r.local.shards[j.Group].Load() == nil {
+		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.jobs.inTurn(j, r.jobs.advance) })
+	} else if leader, known := r.directory.Resolve(r.local.leaders[j.Group]); known && leader != by {
+		r.jobs.advance(j)
 	} else {
-		r.pause(j)
+		r.jobs.pause(j)
 	}
 }
 
-func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
+func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	if j.isOrder() {
-		return r.Directory.Leader()
+		return r.directory.Leader()
 	}
 	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {
-		return r.Directory.Resolve(local.Status().Leader)
+		return r.directory.Resolve(local.Status().Leader)
 	}
-	atlas := r.Directory.Near()
+	atlas := r.directory.Near()
 	if atlas == nil || local != nil && local.Status().Ready && j.changes() {
 		return machine.Peer{}, false // an election is under way, and this node will hear of its end first
 	}
 	copies := atlas.Shards[j.Group]
 	for i := range copies {
-		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && !r.replaced(m.Peer) && m.Name != r.m.Self().Name {
+		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && !r.leaderWatch.replaced(m.Peer) && m.Name != r.m.Self().Name {
 			return m.Peer, true
 		}
 	}
@@ -136,9 +152,9 @@ func (r *Router) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 
 // giveUp ends a job whose leader fell silent and which may not be repeated, once it can no longer
 // start there. An operator's word is weighed for some seconds before it is recorded, so it gets all its time.
-func (r *Router) giveUp(j *job) {
+func (r *relay) giveUp(j *job) {
 	j.out = true
 	if j.GetRequest().GetFailover() == nil && j.GetRequest().GetVouch() == nil {
-		r.deadlines.At(r.m.Now().Add(transit), func() { r.refuse(j, errNoAnswer()) })
+		r.deadlines.At(r.m.Now().Add(transit), func() { r.jobs.refuse(j, errNoAnswer()) })
 	}
 }

@@ -14,38 +14,47 @@ const retryPause = 10 * time.Millisecond
 type pause struct{ jobs []*job }
 
 // later looks again after a pause, and gives the reason if time runs out first.
-func (r *Router) later(j *job, why *pb.Error) {
+func (d *dispatcher) later(j *job, why *pb.Error) {
 	j.fallback = why.Response()
 	j.hops++
-	r.pause(j)
+	d.pause(j)
 }
 
-func (r *Router) pause(j *job) {
+func (d *dispatcher) pause(j *job) {
 	if j.answered() {
 		return
 	}
 	group := j.Group
-	p := r.pauses[group]
+	p := d.pauses[group]
 	if p == nil {
 		p = &pause{}
-		r.pauses[group] = p
-		r.deadlines.At(r.m.Now().Add(retryPause), func() { r.endPause(group, p) })
+		d.pauses[group] = p
+		d.deadlines.At(d.m.Now().Add(retryPause), func() { d.endPause(group, p) })
 	}
 	p.jobs = append(p.jobs, j)
 }
 
 // resume has a group's paused jobs look again, once whatever has changed has finished changing.
-func (r *Router) resume(group uint32) {
-	if p := r.pauses[group]; p != nil {
-		r.m.Soon(func() { r.endPause(group, p) })
+func (d *dispatcher) resume(group uint32) {
+	if p := d.pauses[group]; p != nil {
+		d.m.Soon(func() { d.endPause(group, p) })
 	}
 }
 
-func (r *Router) endPause(group uint32, p *pause) {
-	if r.pauses[group] == p {
-		delete(r.pauses, group)
+func (d *dispatcher) endPause(group uint32, p *pause) {
+	if d.pauses[group] == p {
+		delete(d.pauses, group)
 		for _, j := range p.jobs {
-			r.inTurn(j, r.advance)
+			d.inTurn(j, d.advance)
 		}
 	}
+}
+
+// readAgain looks again once the read's age has doubled. At a fixed pause, a read that fails would be
+// made two hundred times, and a region that refused its reads would have no time left to catch up.
+func (d *dispatcher) readAgain(j *job, refusal *pb.Response) {
+	now := d.m.Now()
+	j.fallback = refusal
+	j.hops++
+	d.deadlines.At(now.Add(max(now.Sub(j.began), retryPause)), func() { d.inTurn(j, d.advance) })
 }

@@ -5,8 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
-	"tidewell.dev/homeport/internal/core/shard"
-	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 const (
@@ -23,9 +22,13 @@ const (
 // readQueue is the reads that the loop has asked for: those of other nodes, those that have waited for a token, and what
 // writes need to know. Few are made at a time. When a cut heals, 4,096 lists that wait for one token are all due, at 4 MiB each.
 type readQueue struct {
+	m     machine.Machine
+	usage *quota.Usage
+
 	waiting quota.Queue[reading]
-	idle    int  // how many more workers may run
-	due     bool // startReads will run soon
+	digests []reading // they have a worker of their own (digests.go)
+	idle    int       // how many more workers may run
+	due     bool      // startReads will run soon
 	stalls  map[flow]*stall
 	// lastWait is how much of its time the last run spent on anything but its reads.
 	lastWait time.Duration
@@ -54,71 +57,40 @@ type reading struct {
 	took time.Duration
 }
 
-// queueRead makes a job's read.
-func (r *Router) queueRead(j *job, s *shard.Shard) {
-	var (
-		request  = j.GetRequest()
-		response *pb.Response
-		answer   shard.Answer
-	)
-	read := reading{job: j, done: func() { r.consider(j, s, response, answer) }, read: func() int {
-		response, answer = s.Read(request)
-		return response.SizeVT()
-	}}
-	if request.GetDigest() != nil {
-		r.queueDigest(read)
-	} else {
-		r.enqueue(read)
-	}
-}
-
 // lookUp answers a question about a job off the loop.
-func (r *Router) lookUp(j *job, question func() bool, done func(yes bool)) {
+func (q *readQueue) lookUp(j *job, question func() bool, done func(yes bool)) {
 	var yes bool
-	r.enqueue(reading{job: j, done: func() { done(yes) }, read: func() int {
+	q.enqueue(reading{job: j, done: func() { done(yes) }, read: func() int {
 		yes = question()
 		return 0
 	}})
 }
 
-// fetchTenant brings a tenant into its shard's cache, and then takes the job's step again.
-func (r *Router) fetchTenant(j *job, s *shard.Shard, tenant string) {
-	r.lookUp(j, func() bool { return s.FetchTenant(tenant) }, func(fetched bool) {
-		if fetched {
-			r.advance(j)
-		} else {
-			r.later(j, s.NotCaughtUp())
-		}
-	})
-}
-
 // enqueue has a worker make a read, in its payer's turn.
-func (r *Router) enqueue(read reading) {
-	q := &r.reads
+func (q *readQueue) enqueue(read reading) {
 	read.job.readingIn, read.job.reading = &q.waiting, q.waiting.Push(read.job.payer, read)
 	if !q.due {
 		q.due = true
-		r.m.Soon(r.startReads)
+		q.m.Soon(q.startReads)
 	}
 }
 
-func (r *Router) startReads() {
-	q := &r.reads
+func (q *readQueue) startReads() {
 	for q.due = false; q.idle > 0; {
-		run := r.nextRun()
+		run := q.nextRun()
 		if len(run) == 0 {
 			return
 		}
 		q.idle--
-		r.runReads(run, func() {
+		q.runReads(run, func() {
 			q.idle++
-			r.startReads()
+			q.startReads()
 		})
 	}
 }
 
-func (r *Router) nextRun() (run []reading) {
-	for q := &r.reads; len(run) < readsPerWorker && !q.waiting.Empty(); {
+func (q *readQueue) nextRun() (run []reading) {
+	for len(run) < readsPerWorker && !q.waiting.Empty() {
 		read, _ := q.waiting.Pop(q.waiting.Next())
 		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.payer}]; s != nil && s.bytes >= bulkyAnswer {
 			j.readingIn, j.reading = &s.held, s.held.Push(j.payer, read)
@@ -130,50 +102,50 @@ func (r *Router) nextRun() (run []reading) {
 }
 
 // holdReads notes that an answer waits for the network, until the function that it returns is called.
-func (r *Router) holdReads(f flow, bytes int) (left func()) {
-	s := r.reads.stalls[f]
+func (q *readQueue) holdReads(f flow, bytes int) (left func()) {
+	s := q.stalls[f]
 	if s == nil {
 		s = &stall{}
-		r.reads.stalls[f] = s
+		q.stalls[f] = s
 	}
 	s.bytes += bytes
 	return func() {
 		if s.bytes -= bytes; s.bytes == 0 {
-			delete(r.reads.stalls, f)
+			delete(q.stalls, f)
 			for read, found := s.held.Pop(f.payer); found; read, found = s.held.Pop(f.payer) {
-				r.enqueue(read)
+				q.enqueue(read)
 			}
 		}
 	}
 }
 
-func (r *Router) putBack(reads []reading) {
+func (q *readQueue) putBack(reads []reading) {
 	for _, read := range slices.Backward(reads) {
 		if j := read.job; !j.answered() {
-			j.readingIn, j.reading = &r.reads.waiting, r.reads.waiting.PushFront(j.payer, read)
+			j.readingIn, j.reading = &q.waiting, q.waiting.PushFront(j.payer, read)
 		}
 	}
 }
 
 // runReads makes reads off the loop until one is bulky or the run has taken its time, and puts back the rest.
-func (r *Router) runReads(run []reading, ended func()) {
+func (q *readQueue) runReads(run []reading, ended func()) {
 	// On a busy machine a run waits long for its worker, and then for the loop. It may work for as long as the last one
 	// waited, since with one read to a run the queue would never empty.
-	made, handedOver, mayTake := 0, r.m.Now(), max(runTime, r.reads.lastWait)
-	r.m.Go(func() {
-		began := r.m.Now()
+	made, handedOver, mayTake := 0, q.m.Now(), max(runTime, q.lastWait)
+	q.m.Go(func() {
+		began := q.m.Now()
 		for until := began.Add(mayTake); made == 0 || made < len(run) && run[made-1].size < bulkyAnswer && began < until; made++ {
 			read := &run[made]
 			read.size = read.read()
-			read.took = r.m.Now().Sub(began)
+			read.took = q.m.Now().Sub(began)
 			began = began.Add(read.took)
 		}
 	}, func() {
-		r.putBack(run[made:])
-		r.reads.lastWait = r.m.Now().Sub(handedOver)
+		q.putBack(run[made:])
+		q.lastWait = q.m.Now().Sub(handedOver)
 		for _, read := range run[:made] {
-			r.reads.lastWait -= read.took
-			if r.Usage.Charge(read.job.payer, read.took); !read.job.answered() {
+			q.lastWait -= read.took
+			if q.usage.Charge(read.job.payer, read.took); !read.job.answered() {
 				read.done()
 			}
 		}

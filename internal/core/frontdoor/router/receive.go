@@ -19,52 +19,52 @@ const leastPassedBytes = 64 << 20
 
 // receive starts a job that another node has passed on, from either region. That node has charged the caller, but
 // twenty nodes can each send their whole share to the one that leads a shard. So it is charged again here.
-func (r *Router) receive(j *job) {
+func (d *dispatcher) receive(j *job) {
 	request := j.GetRequest()
 	if request == nil || j.isOrder() { // Only an admin can cause these.
-		r.advance(j)
+		d.advance(j)
 		return
 	}
 	held := quota.Holding{Payer: j.payer, Bytes: quota.Weight(request, request.SizeVT())}
 	if request.MayAskEveryShard() {
 		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
 	}
-	if !r.passedMemory.Reserve(held) {
-		r.refuse(j, r.errNoMemory())
+	if !d.passedMemory.Reserve(held) {
+		d.refuse(j, d.errNoMemory())
 		return
 	}
 	reply, changes := j.reply, j.changes()
 	j.reply = func(a *routerpb.Answer) {
 		if changes {
-			r.passedMemory.Release(held)
+			d.passedMemory.Release(held)
 			reply(a)
 		} else {
-			r.answerRead(j.asker, held, j.deadline, a, reply)
+			d.answerRead(j.asker, held, j.deadline, a, reply)
 		}
 	}
-	r.inTurn(j, r.advance)
+	d.inTurn(j, d.advance)
 }
 
 // answerRead sends another node the answer to its read, in the payer's turn, and gives back the job's memory once it has left.
 // An answer that would have to wait, and that its payer has no memory for, is replaced by a refusal.
-func (r *Router) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
+func (d *dispatcher) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
 	size := a.SizeVT()
 	line, left := to.line.ForAnswer(size), func() {}
 	if more := (quota.Holding{Payer: held.Payer, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
-		if r.passedMemory.Reserve(more) {
-			held.Bytes, left = size, r.holdReads(flow{to, held.Payer}, size)
+		if d.passedMemory.Reserve(more) {
+			held.Bytes, left = size, d.reads.holdReads(flow{to, held.Payer}, size)
 		} else {
-			line, a = to.line, &routerpb.Answer{Response: r.errNoMemory().Response()}
+			line, a = to.line, &routerpb.Answer{Response: d.errNoMemory().Response()}
 		}
 	}
 	line.Await(to.peer, held.Payer, call.By(deadline), func(room bool) {
-		if r.passedMemory.Release(held); room {
+		if d.passedMemory.Release(held); room {
 			reply(a)
 		}
 		left()
 	})
 }
 
-func (r *Router) errNoMemory() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", r.m.Self().Name)
+func (d *dispatcher) errNoMemory() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s holds as much for this tenant and token as it can; wait a second and send less", d.m.Self().Name)
 }

@@ -6,7 +6,9 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -27,9 +29,19 @@ const (
 	mostSeeking = mostRemoteWeight
 )
 
+// remoteReads passes reads on to the other region, and decides which of that region's reads this one may answer.
 type remoteReads struct {
+	m      machine.Machine
+	region pb.Region
+	lease  lease.Holder
+	mirror *mirror.Mirror
+
+	local *localReplicas
+	fence *fence
+	jobs  *dispatcher
+
 	line *line
-	// floors is like Router.floors, for the other region's groups.
+	// floors is like relay.floors, for the other region's groups.
 	floors []uint64
 	// seeking has a key for each group whose floor a read is out for, and the reads that wait for that one.
 	seeking map[uint32][]*job
@@ -58,51 +70,51 @@ func remoteWeight(request *pb.Request) int {
 //
 // Only one read at a time goes for that floor. If all did, a returning region's whole load would fall on the
 // other's leaders. Their answers would then come too late to count, so no floor would be set and it would never end.
-func (r *Router) passRemote(j *job, why *pb.Response) bool {
-	if j.source != client || j.remoteHops > 0 || r.remote.floors[j.Group] != 0 {
+func (r *remoteReads) passRemote(j *job, why *pb.Response) bool {
+	if j.source != client || j.remoteHops > 0 || r.floors[j.Group] != 0 {
 		return r.askRemote(j, why, func(*routerpb.Answer) {})
 	}
 	group, actor := j.Group, j.Actor
-	if waiting, seeking := r.remote.seeking[group]; seeking {
+	if waiting, seeking := r.seeking[group]; seeking {
 		if len(waiting) >= mostSeeking || remoteWeight(j.GetRequest()) == 0 {
 			return false
 		}
-		j.fallback, r.remote.seeking[group] = why, append(waiting, j)
+		j.fallback, r.seeking[group] = why, append(waiting, j)
 		return true
 	}
 	asked := r.askRemote(j, why, func(a *routerpb.Answer) { r.soughtFloor(group, actor, a) })
 	if asked {
-		r.remote.seeking[group] = nil
+		r.seeking[group] = nil
 	}
 	return asked
 }
 
 // soughtFloor lets go the reads that waited for a floor. If there still is none, one of them goes for it, and if possible
 // another credential's: the last may have failed because it was one of a flood, or asked for more than the link could carry in time.
-func (r *Router) soughtFloor(group uint32, actor string, a *routerpb.Answer) {
-	waiting := r.remote.seeking[group]
+func (r *remoteReads) soughtFloor(group uint32, actor string, a *routerpb.Answer) {
+	waiting := r.seeking[group]
 	if i := slices.IndexFunc(waiting, func(j *job) bool { return !j.answered() && j.Actor != actor }); i > 0 {
 		waiting[0], waiting[i] = waiting[i], waiting[0]
 	}
-	delete(r.remote.seeking, group)
+	delete(r.seeking, group)
 	for _, j := range waiting {
 		switch {
 		case j.answered():
 		case a.GetNotOwner() && r.askRemote(j, j.fallback, func(*routerpb.Answer) {}): // the leader keeps up, and may refuse each
 		case !r.passRemote(j, j.fallback):
-			r.advance(j)
+			r.jobs.advance(j)
 		}
 	}
 }
 
 // askRemote makes one attempt, if it may, and calls ended after that has been dealt with.
-func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
+func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
 	weight := quota.Holding{Payer: j.payer, Bytes: remoteWeight(j.GetRequest())}
-	if weight.Bytes == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || !r.remote.out.Fits(weight) {
+	if weight.Bytes == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || !r.out.Fits(weight) {
 		return false
 	}
 	// A replica that is not ready may hold an older term than this node has shown writes of.
-	s, replicas := r.shards[j.Group].Load(), r.Mirror.RemoteReplicas(j.Group)
+	s, replicas := r.local.shards[j.Group].Load(), r.mirror.RemoteReplicas(j.Group)
 	if s == nil || !s.Status().Ready || len(replicas) == 0 {
 		return false
 	}
@@ -110,20 +122,20 @@ func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer
 		Actor: j.Actor, Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.Account().Term, PatienceMs: uint32(remotePatience.Milliseconds()),
 	}
 	if j.source == client {
-		q.Floor = r.remote.floors[j.Group]
+		q.Floor = r.floors[j.Group]
 	}
 	q.Latest = q.Floor == 0 || j.needsRemoteLeader
 	if !q.Latest && j.remoteHops == 0 && len(replicas) > 1 {
-		r.remote.turn++
-		j.remoteReplica = 1 + r.remote.turn%(len(replicas)-1) // the leader has enough to do
+		r.turn++
+		j.remoteReplica = 1 + r.turn%(len(replicas)-1) // the leader has enough to do
 	}
 	to, latest := replicas[j.remoteReplica%len(replicas)], q.Latest
 	j.remoteReplica++
 	j.fallback = why
 	j.remoteHops++
-	r.remote.out.Charge(weight)
-	r.remote.line.AskInTurn(to, j.payer, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
-		r.remote.out.Release(weight)
+	r.out.Charge(weight)
+	r.line.AskInTurn(to, j.payer, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
+		r.out.Release(weight)
 		r.passedRemote(j, latest, a)
 		ended(a)
 	})
@@ -134,36 +146,27 @@ func (r *Router) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer
 //
 // Silence is no reason to turn to the leader. The silent replica may be the leader, and until there is another
 // only the followers can answer. Or they are all slow, and their load would then fall on the leader alone.
-func (r *Router) passedRemote(j *job, latest bool, a *routerpb.Answer) {
+func (r *remoteReads) passedRemote(j *job, latest bool, a *routerpb.Answer) {
 	switch {
 	case j.answered():
 	case a.GetAskerBehind(): // the link works, so the shard here is about to hear of the takeover
 		j.remoteHops = 0
-		r.readAgain(j, j.fallback)
+		r.jobs.readAgain(j, j.fallback)
 	case a.GetNotOwner():
 		j.remoteHops = remoteAttempts
-		r.advance(j)
+		r.jobs.advance(j)
 	case a.GetDeclined() && !latest: // that replica may only be behind
 		j.needsRemoteLeader, j.remoteReplica = true, 0
-		r.advance(j)
+		r.jobs.advance(j)
 	case a.GetResponse() == nil || a.Declined:
-		r.advance(j)
+		r.jobs.advance(j)
 	default:
 		if a.Floor != 0 {
-			r.remote.floors[j.Group] = a.Floor
+			r.floors[j.Group] = a.Floor
 		}
 		a.Response.AnsweredBy = r.region.Other()
-		r.finish(j, &routerpb.Answer{Response: a.Response, RemoteFloor: a.Floor})
+		r.jobs.finish(j, &routerpb.Answer{Response: a.Response, RemoteFloor: a.Floor})
 	}
-}
-
-// serveRemoteRead answers a read that the other region has passed on.
-func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
-	if request := q.GetRequest(); remoteWeight(request) == 0 || q.Group != r.shardOf(request.Tenant()) {
-		answer(&routerpb.Answer{Declined: true})
-		return
-	}
-	r.start(&job{Question: q, source: farRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(patienceOf(q), remotePatience))
 }
 
 // refuseRemoteRead returns nil if this replica has all that the asker may have shown and that can survive.
@@ -172,7 +175,7 @@ func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answ
 // East has a lease and owns the tenant in its own history, but it lacks the write, and will lose to West.
 // Nor will a later term here do: until the asker's shard has accepted it and given up its writes past the
 // cut, a word can still make that shard take over with them.
-func (r *Router) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *routerpb.Answer {
+func (r *remoteReads) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *routerpb.Answer {
 	switch term := s.Account().Term; {
 	case term < j.AskerTerm || !r.speaksFor(owner, s):
 		// A follower may only be behind, so the asker gives up on the leader's word alone.
@@ -189,6 +192,6 @@ func (r *Router) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *rout
 //
 // Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
 // replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
-func (r *Router) speaksFor(owner pb.Region, s *shard.Shard) bool {
-	return owner == r.region && s.Account().Writable() && r.leaseCovers(s, r.Lease.Standing())
+func (r *remoteReads) speaksFor(owner pb.Region, s *shard.Shard) bool {
+	return owner == r.region && s.Account().Writable() && r.fence.leaseCovers(s, r.lease.Standing())
 }

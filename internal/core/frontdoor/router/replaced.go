@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -34,44 +35,55 @@ type delegate struct {
 	replacedUntil machine.Instant
 }
 
+// leaderWatch notices that a leader which owes this node answers has been replaced, and ends the wait for them.
+type leaderWatch struct {
+	m         machine.Machine
+	deadlines *machine.Deadlines
+	directory *directory.Service
+
+	peers *peers
+
+	delegates map[machine.Peer]*delegate
+}
+
 // watchDelegate notes that a write is being passed to a node. It returns done, wrapped so as to note the end of that.
-func (r *Router) watchDelegate(to machine.Peer, group uint32, done func(*routerpb.Answer)) func(*routerpb.Answer) {
-	d := r.delegates[to]
+func (w *leaderWatch) watchDelegate(to machine.Peer, group uint32, done func(*routerpb.Answer)) func(*routerpb.Answer) {
+	d := w.delegates[to]
 	if d == nil {
 		d = &delegate{peer: to}
-		r.delegates[to] = d
+		w.delegates[to] = d
 	}
 	if d.owed == 0 {
-		d.quietSince = r.m.Now()
+		d.quietSince = w.m.Now()
 	}
 	d.owed, d.group = d.owed+1, group
 	if !d.watched {
 		d.watched = true
-		r.deadlines.At(r.m.Now().Add(quietAfter), func() { r.checkDelegate(d) })
+		w.deadlines.At(w.m.Now().Add(quietAfter), func() { w.checkDelegate(d) })
 	}
 	return func(a *routerpb.Answer) {
 		if d.owed--; a != nil {
-			d.quietSince = r.m.Now()
+			d.quietSince = w.m.Now()
 		}
 		done(a)
 	}
 }
 
-func (r *Router) checkDelegate(d *delegate) {
+func (w *leaderWatch) checkDelegate(d *delegate) {
 	if d.watched = d.owed > 0; !d.watched {
 		return
 	}
-	now, next := r.m.Now(), d.quietSince.Add(quietAfter)
+	now, next := w.m.Now(), d.quietSince.Add(quietAfter)
 	if now >= next {
-		r.inquireAbout(d)
+		w.inquireAbout(d)
 		next = now.Add(inquiryPeriod)
 	}
-	r.deadlines.At(next, func() { r.checkDelegate(d) })
+	w.deadlines.At(next, func() { w.checkDelegate(d) })
 }
 
 // inquireAbout asks the shard's other replicas, one at a time, whether they have replaced a node.
-func (r *Router) inquireAbout(d *delegate) {
-	atlas := r.Directory.Near()
+func (w *leaderWatch) inquireAbout(d *delegate) {
+	atlas := w.directory.Near()
 	question := &routerpb.Question{Group: d.group}
 	var others []machine.Peer
 	for _, i := range atlas.Shards[d.group] {
@@ -85,20 +97,37 @@ func (r *Router) inquireAbout(d *delegate) {
 		return
 	}
 	d.inquiries++
-	r.line.Ask(others[d.inquiries%len(others)], question, r.m.Now().Add(quietAfter), func(a *routerpb.Answer) {
+	w.peers.line.Ask(others[d.inquiries%len(others)], question, w.m.Now().Add(quietAfter), func(a *routerpb.Answer) {
 		if a.GetReplaced() {
-			d.replacedUntil = r.m.Now().Add(replacedFor)
-			r.line.GiveUp(d.peer)
+			d.replacedUntil = w.m.Now().Add(replacedFor)
+			w.peers.line.GiveUp(d.peer)
 		}
 	})
 }
 
-// hasReplaced reports whether this node's replica has lost touch with a node, and knows another leader.
-func (r *Router) hasReplaced(group uint32, node string) bool {
-	return int(group) < len(r.leaders) && r.leaders[group] != "" && r.leaders[group] != node && !r.host.Up(node)
+func (w *leaderWatch) replaced(peer machine.Peer) bool {
+	d := w.delegates[peer]
+	return d != nil && w.m.Now() < d.replacedUntil
 }
 
-func (r *Router) replaced(peer machine.Peer) bool {
-	d := r.delegates[peer]
-	return d != nil && r.m.Now() < d.replacedUntil
+// watchDirectoryLeader returns done, wrapped so that it is called with no answer as soon as the directory has
+// another leader. An operator's dry run would otherwise wait for all of orderWait at a node that had stalled.
+func (w *leaderWatch) watchDirectoryLeader(asked machine.Peer, done func(*routerpb.Answer)) func(*routerpb.Answer) {
+	ended := false
+	end := func(a *routerpb.Answer) {
+		if !ended {
+			ended = true
+			done(a)
+		}
+	}
+	var check func()
+	check = func() {
+		if leader, known := w.directory.Leader(); known && leader != asked {
+			end(nil)
+		} else if !ended {
+			w.deadlines.At(w.m.Now().Add(quietAfter), check)
+		}
+	}
+	w.deadlines.At(w.m.Now().Add(quietAfter), check)
+	return end
 }

@@ -9,6 +9,7 @@
 package router
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/call"
@@ -20,7 +21,10 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -53,69 +57,125 @@ type Orders interface {
 // line carries questions to other routers.
 type line = call.Line[routerpb.Question, routerpb.Answer, *routerpb.Question, *routerpb.Answer]
 
-// Router runs on the loop, but for Submit and Read.
+// Router turns what arrives from clients, other nodes and the other region into jobs, and tells its parts
+// what happens to this node's shards. It runs on the loop, but for Submit and Read.
 type Router struct {
 	Parts
 	m      machine.Machine
 	region pb.Region
 	host   *replica.Host
-	orders Orders
 
-	shards     []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
-	leaders    []string                      // by shard, as its copy here last knew
-	floors     []uint64                      // by shard: an index that covers all that was committed before this process started
-	early      map[uint32][]*parked          // reads that wait for an entry, by shard
-	pauses     map[uint32]*pause             // by group
-	line       *line
-	clocks     map[machine.Peer]*machine.PeerClock
-	delegates  map[machine.Peer]*delegate
-	deadlines  *machine.Deadlines
-	surveying  surveying
-	farView    farView
-	remote     remoteReads
-	nextDelete machine.Instant // on a full disk (fulldisk.go)
-	advice     advice
-	library    compression.Library
-
-	// These keep one caller from taking the node.
-	intake       intake
-	reads        readQueue
-	digests      []reading
-	passedMemory *quota.Memory // of the requests that other nodes have passed on
+	// This node's shards share these.
+	library      compression.Library
 	tenantMemory shard.TenantMemory
+
+	// What every part may rely on.
+	local localReplicas
+	fence fence
+	peers peers
+
+	// The parts that serve one job.
+	jobs        dispatcher
+	writer      writer
+	reader      reader
+	reads       readQueue
+	orderRunner orderRunner
+
+	// The parts that take a job, or a question, elsewhere.
+	relay       relay
+	leaderWatch leaderWatch
+	farView     farView
+	remote      remoteReads
+
+	// The parts that speak of the whole region.
+	gatherer gatherer
+	surveys  surveys
+	reporter statusReporter
+	advice   advice
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
 func New(m machine.Machine, shards int, parts Parts) *Router {
-	r := &Router{
-		Parts: parts, m: m, region: m.Self().Site.Region(),
-		shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards), floors: make([]uint64, shards),
-		early: map[uint32][]*parked{}, deadlines: machine.NewDeadlines(m),
-	}
-	passedBytes := max(parts.PassedBytes, leastPassedBytes)
-	r.intake, r.passedMemory = intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, quota.NewMemory(passedBytes)
-	r.reads = readQueue{waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, stalls: map[flow]*stall{}}
+	r := &Router{Parts: parts, m: m, region: m.Self().Site.Region()}
 	r.tenantMemory.Bytes = parts.TenantCacheBytes
-	r.clocks, r.pauses = map[machine.Peer]*machine.PeerClock{}, map[uint32]*pause{}
-	r.delegates = map[machine.Peer]*delegate{}
-	r.line = call.NewLine(m, machine.TopicCall, r.serveNear)
-	r.farView.line = call.NewLine(m, machine.TopicFarView, r.showFar)
-	r.remote = remoteReads{seeking: map[uint32][]*job{}, line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards)}
+	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
+
+	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}
+	r.fence = fence{region: r.region, lease: r.Lease}
+	r.peers = peers{
+		m:    m,
+		line: call.NewLine(m, machine.TopicCall, r.serveNear), clocks: map[machine.Peer]*machine.PeerClock{},
+	}
+
+	r.jobs = dispatcher{
+		m: m, deadlines: deadlines, lease: r.Lease,
+		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, reader: &r.reader, writer: &r.writer, orderRunner: &r.orderRunner,
+		intake: intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, pauses: map[uint32]*pause{}, passedMemory: quota.NewMemory(passedBytes),
+	}
+	r.writer = writer{
+		m: m, region: r.region, admission: r.Admission, lease: r.Lease, mirror: r.Mirror, usage: r.Usage, handoverBytes: r.HandoverBytes,
+		local: &r.local, fence: &r.fence, reads: &r.reads, jobs: &r.jobs, relay: &r.relay,
+	}
+	r.reader = reader{
+		m: m, region: r.region, deadlines: deadlines, directory: r.Directory, mirror: r.Mirror,
+		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, farView: &r.farView, jobs: &r.jobs, relay: &r.relay, remote: &r.remote,
+		early: map[uint32][]*parked{},
+	}
+	r.reads = readQueue{
+		m: m, usage: r.Usage,
+		waiting: quota.Queue[reading]{Usage: r.Usage}, idle: passedBytes / workerBytes, stalls: map[flow]*stall{},
+	}
+	r.orderRunner = orderRunner{m: m, region: r.region, directory: r.Directory, jobs: &r.jobs, relay: &r.relay}
+
+	r.relay = relay{
+		m: m, deadlines: deadlines, directory: r.Directory,
+		local: &r.local, peers: &r.peers, leaderWatch: &r.leaderWatch, jobs: &r.jobs, remote: &r.remote,
+		floors: make([]uint64, shards),
+	}
+	r.leaderWatch = leaderWatch{
+		m: m, deadlines: deadlines, directory: r.Directory,
+		peers:     &r.peers,
+		delegates: map[machine.Peer]*delegate{},
+	}
+	r.farView = farView{
+		m: m, region: r.region, directory: r.Directory, lease: r.Lease,
+		line: call.NewLine(m, machine.TopicFarView, r.showFar),
+	}
+	r.remote = remoteReads{
+		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror,
+		local: &r.local, fence: &r.fence, jobs: &r.jobs,
+		line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards),
+		seeking: map[uint32][]*job{}, out: quota.NewMemory(mostRemoteWeight),
+	}
 	r.remote.line.SendLargeAnswersBy(machine.TopicFarPage)
-	r.remote.out = quota.NewMemory(mostRemoteWeight)
-	machine.Every(m, advicePeriod, r.reviewAdvice)
-	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.resume
+
+	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
+	r.surveys = surveys{
+		m: m, region: r.region, directory: r.Directory, mirror: r.Mirror, traffic: r.Traffic,
+		local: &r.local, peers: &r.peers,
+	}
+	r.reporter = statusReporter{
+		region: r.region, directory: r.Directory, lease: r.Lease, traffic: r.Traffic,
+		local: &r.local, fence: &r.fence, surveys: &r.surveys,
+	}
+	r.advice = advice{m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, local: &r.local, surveys: &r.surveys}
+
+	machine.Every(m, advicePeriod, r.advice.reviewAdvice)
+	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.jobs.resume
 	return r
 }
 
 // Start gives the router the parts that themselves need it first.
-func (r *Router) Start(host *replica.Host, orders Orders) { r.host, r.orders = host, orders }
+func (r *Router) Start(host *replica.Host, orders Orders) {
+	r.host, r.local.host, r.writer.host, r.surveys.host, r.reporter.host = host, host, host, host, host
+	r.orderRunner.orders = orders
+}
 
 // NewShard returns the state machine for a new copy of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
-	r.shards[s.ID].Store(s)
+	r.local.shards[s.ID].Store(s)
 	r.Mirror.Opened(s)
 	return s
 }
@@ -123,36 +183,27 @@ func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 // Applied implements shard.Observer, as do Changed and Closed.
 func (r *Router) Applied(s *shard.Shard, appended [][]byte) {
 	r.Mirror.Applied(s, appended)
-	r.wake(s)
+	r.reader.wake(s)
 }
 
 func (r *Router) Changed(s *shard.Shard) {
 	r.Mirror.Changed(s)
-	r.wake(s)
-	r.resume(s.ID)
+	r.reader.wake(s)
+	r.jobs.resume(s.ID)
 	// What was passed to a leader that has fallen silent need not wait out its time there.
-	was := r.leaders[s.ID]
-	r.leaders[s.ID] = s.Status().Leader
+	was := r.local.leaders[s.ID]
+	r.local.leaders[s.ID] = s.Status().Leader
 	if was != "" && !r.host.Up(was) {
 		if peer, ok := r.Directory.Resolve(was); ok {
-			r.m.Soon(func() { r.line.GiveUp(peer) })
+			r.m.Soon(func() { r.peers.line.GiveUp(peer) })
 		}
 	}
 }
 
 func (r *Router) Closed(s *shard.Shard) {
-	if r.shards[s.ID].CompareAndSwap(s, nil) {
-		r.leaders[s.ID] = ""
+	if r.local.shards[s.ID].CompareAndSwap(s, nil) {
+		r.local.leaders[s.ID] = ""
 		r.Mirror.Closed(s)
-	}
-}
-
-// Copies visits this node's copies of shards, in order.
-func (r *Router) Copies(visit func(*shard.Shard) bool) {
-	for i := range r.shards {
-		if s := r.shards[i].Load(); s != nil && !visit(s) {
-			return
-		}
 	}
 }
 
@@ -162,10 +213,6 @@ func tenantOf(request *pb.Request) (string, bool) {
 	}
 	return request.Tenant(), true
 }
-
-func (r *Router) shardOf(tenant string) uint32 { return pb.ShardOf(tenant, len(r.shards)) }
-
-func (r *Router) unconfirmed() bool { return !r.Lease.Holds(r.Lease.Standing().Term) }
 
 func (r *Router) routes() *pb.Response {
 	atlas := r.Directory.Near()
@@ -183,9 +230,37 @@ func (r *Router) routes() *pb.Response {
 		}
 		routes.Shards = append(routes.Shards, route)
 	}
-	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.unconfirmed()}
+	return &pb.Response{Body: &pb.Response_Routes{Routes: routes}, Unconfirmed: r.fence.unconfirmed()}
 }
 
 func errStarting() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node has not yet heard from its region's directory; try again, or another node")
 }
+
+// Avoided reports whether clients would do better in the other region. Safe from any goroutine.
+func (r *Router) Avoided() bool { return r.advice.avoid.Load() }
+
+// Move implements failover.Shards.
+func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, err *pb.Error)) {
+	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun}
+	r.jobs.start(&job{
+		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
+		reply:    func(a *routerpb.Answer) { done(a.Tenants, a.Response.GetError()) },
+	}, limits.WriteWait)
+}
+
+// Survey implements failover.Shards.
+func (r *Router) Survey(done func([]*pb.ShardStatus)) {
+	r.surveys.surveyHere(func(s *survey) {
+		leaders := slices.Clone(s.shards)
+		for i, report := range leaders {
+			if report.GetLeader() == "" {
+				leaders[i] = nil
+			}
+		}
+		done(leaders)
+	})
+}
+
+// Copies visits this node's copies of shards, in order.
+func (r *Router) Copies(visit func(*shard.Shard) bool) { r.local.all(visit) }

@@ -4,19 +4,34 @@ import (
 	"fmt"
 	"strings"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
-	r.survey(func(s *survey) {
-		standing := r.Lease.Standing()
+// statusReporter turns a survey into the region's status and alarms.
+type statusReporter struct {
+	region    pb.Region
+	host      *replica.Host
+	directory *directory.Service
+	lease     lease.Holder
+	traffic   func() *pb.NodeTraffic
+
+	local   *localReplicas
+	fence   *fence
+	surveys *surveys
+}
+
+func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
+	r.surveys.survey(func(s *survey) {
+		standing := r.lease.Standing()
 		status := &pb.StatusResponse{
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
-			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
+			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
-		status.StrandedComplete, status.CopiesBehind = r.ledgerSettled(), s.copiesBehind
+		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.copiesBehind
 		states := map[string]int{}
 		for _, report := range s.shards {
 			states[report.GetState()]++
@@ -41,9 +56,9 @@ func (r *Router) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 
 // silentNodes names the members that neither reported nor pulse. A survey passes over those that the
 // directory has as down, and a directory with no leader cannot note that one is back.
-func (r *Router) silentNodes(s *survey) (names []string) {
-	atlas := r.Directory.Near()
-	if atlas == nil || r.Traffic == nil {
+func (r *statusReporter) silentNodes(s *survey) (names []string) {
+	atlas := r.directory.Near()
+	if atlas == nil || r.traffic == nil {
 		return nil
 	}
 	heard := map[string]bool{}
@@ -83,11 +98,11 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 }
 
 // state sums a region up in a word, from how many shards are in each state. No copy is ready of those with none.
-func (r *Router) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
+func (r *statusReporter) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case !r.Lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.shards) || r.mostlyLost(status):
+	case !r.lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"
@@ -96,11 +111,11 @@ func (r *Router) state(standing lease.Standing, status *pb.StatusResponse, shard
 
 // mostlyLost reports whether the region has lost most of its machines, and its shards with them. Shards
 // alone would not tell: they have no leader for a moment after any death.
-func (r *Router) mostlyLost(status *pb.StatusResponse) bool {
-	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.Directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
+func (r *statusReporter) mostlyLost(status *pb.StatusResponse) bool {
+	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
 }
 
-func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {
+func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {
 	here, other := r.region.Name(), r.region.Other().Name()
 	raise := func(when bool, format string, args ...any) {
 		if when {
@@ -109,7 +124,7 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	}
 	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
-	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.unconfirmed(),
+	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
 		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+
 			"if it may have, start it again, with empty disks if its own are gone", here, other)
 	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
@@ -125,7 +140,7 @@ func (r *Router) alarms(standing lease.Standing, status *pb.StatusResponse, shar
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
-	_, led := r.Directory.Leader() // only the directory's leader talks to the witness
+	_, led := r.directory.Leader() // only the directory's leader talks to the witness
 	raise(standing.Witness == "down" && led, "the witness cannot be reached, so there is no automatic failover")
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)

@@ -7,6 +7,8 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -19,11 +21,21 @@ const (
 	meshNodes = 16
 )
 
-// surveying lets callers share a survey, but only one that began after they asked: someone who has
-// just written and then sees no backlog can rely on it.
-type surveying struct {
+// surveys collects what the nodes of the region say of themselves, and speaks for this one. Callers share a survey, but
+// only one that began after they asked: someone who has just written and then sees no backlog can rely on it.
+type surveys struct {
+	m         machine.Machine
+	region    pb.Region
+	host      *replica.Host
+	directory *directory.Service
+	mirror    *mirror.Mirror
+	traffic   func() *pb.NodeTraffic
+
+	local *localReplicas
+	peers *peers
+
 	running bool
-	next    []func(*survey)
+	next    []func(*survey) // the callers that wait for the next survey
 }
 
 // survey is what the region's nodes say of themselves.
@@ -36,11 +48,11 @@ type survey struct {
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
-func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
-	peers := []machine.Peer{r.m.Self().Peer}
-	if atlas := r.Directory.Near(); atlas != nil {
+func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
+	peers := []machine.Peer{v.m.Self().Peer}
+	if atlas := v.directory.Near(); atlas != nil {
 		for _, m := range atlas.Members {
-			if m.Name != r.m.Self().Name && (evenDown || !m.Down) {
+			if m.Name != v.m.Self().Name && (evenDown || !m.Down) {
 				peers = append(peers, m.Peer)
 			}
 		}
@@ -54,41 +66,41 @@ func (r *Router) askAll(q *routerpb.Question, evenDown bool, done func([]*router
 				done(answers)
 			}
 		}
-		if deadline := r.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
-			r.askInTime(peer, q, deadline, 0, answered)
+		if deadline := v.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
+			v.peers.askInTime(peer, q, deadline, 0, answered)
 		} else {
-			r.line.Ask(peer, q, deadline, answered)
+			v.peers.line.Ask(peer, q, deadline, answered)
 		}
 	}
 }
 
-func (r *Router) report() *routerpb.Answer {
-	a := &routerpb.Answer{Alarms: r.Mirror.Alarms()}
-	for s := range r.Copies {
+func (v *surveys) report() *routerpb.Answer {
+	a := &routerpb.Answer{Alarms: v.mirror.Alarms()}
+	for s := range v.local.all {
 		if s.Status().Ready {
-			a.Shards = append(a.Shards, r.Mirror.Report(s))
+			a.Shards = append(a.Shards, v.mirror.Report(s))
 		}
 	}
-	for _, c := range r.host.Copies() {
+	for _, c := range v.host.Copies() {
 		if c.Behind {
 			a.CopiesBehind++
 		}
-		a.Alarms = append(a.Alarms, r.damageAlarms(c)...)
+		a.Alarms = append(a.Alarms, v.damageAlarms(c)...)
 	}
-	if r.Traffic != nil {
-		a.Traffic = []*pb.NodeTraffic{r.Traffic()}
+	if v.traffic != nil {
+		a.Traffic = []*pb.NodeTraffic{v.traffic()}
 	}
-	for _, node := range r.host.Awaited() {
+	for _, node := range v.host.Awaited() {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
-			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, r.region.Name()))
+			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, v.region.Name()))
 	}
-	for _, node := range r.host.BrokenLinks() {
-		self := r.m.Self().Name // both ends use the same words, so that the link is listed once
+	for _, node := range v.host.BrokenLinks() {
+		self := v.m.Self().Name // both ends use the same words, so that the link is listed once
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
-	if r.host.Pressure().DiskFull {
-		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", r.m.Self().Name))
+	if v.host.Pressure().DiskFull {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
 	}
 	return a
 }
@@ -97,13 +109,13 @@ func (r *Router) report() *routerpb.Answer {
 const mostNamedLosses = 10
 
 // damageAlarms names what a replica cannot read and cannot get. The words leave out the node, so that each is listed once.
-func (r *Router) damageAlarms(c replica.CopyReport) (alarms []string) {
+func (v *surveys) damageAlarms(c replica.CopyReport) (alarms []string) {
 	group, describe := "the directory", func(*engine.Damage) string { return "part of the directory" }
 	if c.ID != replica.DirectoryGroup {
-		group, describe = fmt.Sprint("shard ", c.ID), r.shards[c.ID].Load().Describe
+		group, describe = fmt.Sprint("shard ", c.ID), v.local.shards[c.ID].Load().Describe
 	}
 	if c.Held {
-		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", r.m.Self().Name, group))
+		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
 	}
 	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
 		alarms = append(alarms, fmt.Sprintf("damage to %s cannot be repaired from any replica within reach", describe(d)))
@@ -115,29 +127,29 @@ func (r *Router) damageAlarms(c replica.CopyReport) (alarms []string) {
 }
 
 // survey asks the region's surveyor, if it has one that answers, and otherwise every node.
-func (r *Router) survey(done func(*survey)) {
-	surveyor, ok := r.surveyor()
+func (v *surveys) survey(done func(*survey)) {
+	surveyor, ok := v.surveyor()
 	if !ok {
-		r.surveyHere(done)
+		v.surveyHere(done)
 		return
 	}
 	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{Region: true}}}
 	// It may have to finish one survey before it begins this one.
-	r.line.Ask(surveyor, q, r.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
+	v.peers.line.Ask(surveyor, q, v.m.Now().Add(surveyWait*5/2), func(a *routerpb.Answer) {
 		if a == nil {
-			r.surveyHere(done)
+			v.surveyHere(done)
 			return
 		}
-		done(r.sum(a))
+		done(v.sum(a))
 	})
 }
 
 // surveyor returns a node that holds the directory, and is not its busy leader if that can be helped.
-func (r *Router) surveyor() (machine.Peer, bool) {
-	if atlas := r.Directory.Near(); atlas != nil && len(atlas.Members) > meshNodes {
+func (v *surveys) surveyor() (machine.Peer, bool) {
+	if atlas := v.directory.Near(); atlas != nil && len(atlas.Members) > meshNodes {
 		for _, i := range slices.Backward(atlas.Directory) {
 			if m := atlas.Members[i]; !m.Down {
-				return m.Peer, m.Name != r.m.Self().Name
+				return m.Peer, m.Name != v.m.Self().Name
 			}
 		}
 	}
@@ -145,37 +157,37 @@ func (r *Router) surveyor() (machine.Peer, bool) {
 }
 
 // surveyFor answers for the region as if it were one node.
-func (r *Router) surveyFor(answer func(*routerpb.Answer)) {
-	r.surveyHere(func(s *survey) {
+func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
+	v.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
 		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, CopiesBehind: s.copiesBehind})
 	})
 }
 
-func (r *Router) surveyHere(done func(*survey)) {
-	r.surveying.next = append(r.surveying.next, done)
-	if !r.surveying.running {
-		r.runSurvey()
+func (v *surveys) surveyHere(done func(*survey)) {
+	v.next = append(v.next, done)
+	if !v.running {
+		v.runSurvey()
 	}
 }
 
-func (r *Router) runSurvey() {
-	callers := r.surveying.next
-	r.surveying = surveying{running: len(callers) > 0}
-	if !r.surveying.running {
+func (v *surveys) runSurvey() {
+	callers := v.next
+	v.running, v.next = len(callers) > 0, nil
+	if !v.running {
 		return
 	}
-	r.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
-		s := r.sum(answers...)
+	v.askAll(&routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{}}}, false, func(answers []*routerpb.Answer) {
+		s := v.sum(answers...)
 		for _, done := range callers {
 			done(s)
 		}
-		r.runSurvey()
+		v.runSurvey()
 	})
 }
 
-func (r *Router) sum(answers ...*routerpb.Answer) *survey {
-	s := &survey{shards: make([]*pb.ShardStatus, len(r.shards))}
+func (v *surveys) sum(answers ...*routerpb.Answer) *survey {
+	s := &survey{shards: make([]*pb.ShardStatus, len(v.local.shards))}
 	for _, a := range answers {
 		s.add(a)
 	}
@@ -208,17 +220,4 @@ func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 	}
 	best.LagSeconds = lag
 	return best
-}
-
-// Survey implements failover.Shards.
-func (r *Router) Survey(done func([]*pb.ShardStatus)) {
-	r.surveyHere(func(s *survey) {
-		leaders := slices.Clone(s.shards)
-		for i, report := range leaders {
-			if report.GetLeader() == "" {
-				leaders[i] = nil
-			}
-		}
-		done(leaders)
-	})
 }

@@ -3,12 +3,15 @@ package router
 import (
 	"time"
 
-	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
-	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -21,113 +24,134 @@ const (
 	longestMoveBacklog = 10_000
 )
 
+// writer takes a write or a move through its shard's leader: it forwards it to the tenant's owner, or else admits,
+// proposes and acknowledges it.
+type writer struct {
+	m             machine.Machine
+	region        pb.Region
+	host          *replica.Host
+	admission     *admission.Control
+	lease         lease.Holder
+	mirror        *mirror.Mirror
+	usage         *quota.Usage
+	handoverBytes int
+
+	local *localReplicas
+	fence *fence
+	reads *readQueue
+	jobs  *dispatcher
+	relay *relay
+
+	nextDelete machine.Instant // on a full disk (fulldisk.go)
+}
+
 // write takes a write or a move to the shard's leader, and there decides where it goes.
-func (r *Router) write(j *job) {
-	s := r.shards[j.Group].Load()
-	if s != nil && !s.Status().Leading && s.Status().Leader == r.m.Self().Name && r.m.Now().Sub(j.began) < officePatience {
-		r.later(j, errNotHere(j).GetError())
+func (w *writer) write(j *job) {
+	s := w.local.shards[j.Group].Load()
+	if s != nil && !s.Status().Leading && s.Status().Leader == w.m.Self().Name && w.m.Now().Sub(j.began) < officePatience {
+		w.jobs.later(j, errNotHere(j).GetError())
 		return
 	}
 	if s == nil || !s.Status().Leading {
-		r.pass(j, s, errNotHere(j))
+		w.relay.pass(j, s, errNotHere(j))
 		return
 	}
 	if e := shard.Unwritable(s.Account()); e != nil {
-		r.hesitate(j, e, r.soonConfirmed(s))
+		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
 	}
 	if j.GetMove() != nil {
-		r.admitMove(j, s)
+		w.admitMove(j, s)
 		return
 	}
 	request := j.GetRequest()
 	if request.GetClearLosses() != nil {
-		r.propose(j, s, func(shard.Result) {}) // each region may clear a loss, whoever owns the tenants
+		w.propose(j, s, func(shard.Result) {}) // each region may clear a loss, whoever owns the tenants
 		return
 	}
 	tenant, _ := tenantOf(request)
 	switch owner, epoch, cached := s.Owner(tenant); {
 	case !cached:
-		r.fetchTenant(j, s, tenant)
-	case owner == r.region || epoch != 0 && request.GetCreateTenant() != nil:
-		r.admit(j, s)
+		w.jobs.fetchTenant(j, s, tenant)
+	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
+		w.admit(j, s)
 	case j.source != farRegion:
-		r.forward(j, s, epoch, false)
+		w.forward(j, s, epoch, false)
 	case j.farEpoch > epoch:
 		// The move that makes this region the owner is on its way here.
-		r.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant is moving; try again"))
+		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant is moving; try again"))
 	default:
-		r.decline(j, nil)
+		w.jobs.decline(j, nil)
 	}
 }
 
 // hesitate refuses a job, after waiting a little if there is hope.
-func (r *Router) hesitate(j *job, why *pb.Error, hope bool) {
-	if hope && r.m.Now().Sub(j.began) < fencePatience {
-		r.later(j, why)
+func (w *writer) hesitate(j *job, why *pb.Error, hope bool) {
+	if hope && w.m.Now().Sub(j.began) < fencePatience {
+		w.jobs.later(j, why)
 	} else {
-		r.refuse(j, why)
+		w.jobs.refuse(j, why)
 	}
 }
 
 // forward sends a write to its owner, or answers here what can be answered without it. If looked is set, the
 // write is known to repeat none that was applied here.
-func (r *Router) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
-	request, other := j.GetRequest(), r.region.Other()
-	commit, linked := request.GetCommit(), r.Mirror.Linked(s.ID)
+func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
+	request, other := j.GetRequest(), w.region.Other()
+	commit, linked := request.GetCommit(), w.mirror.Linked(s.ID)
 	stale := commit.GetEpoch() != 0 && commit.GetEpoch() < epoch
 	switch {
 	case (stale || !linked) && !looked && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
-		r.lookForRepeat(j, s, epoch)
+		w.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
-		r.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
-	case j.hops > 0 && r.Mirror.Silence(s.ID, j.entered()) >= mirror.RetryWait || !linked && !r.Lease.Standing().LinkUp:
-		r.refuse(j, r.errOwnerUnreachable(request))
+		w.jobs.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
+	case j.hops > 0 && w.mirror.Silence(s.ID, j.entered()) >= mirror.RetryWait || !linked && !w.lease.Standing().LinkUp:
+		w.jobs.refuse(j, w.errOwnerUnreachable(request))
 	case !linked:
-		r.later(j, r.errOwnerUnreachable(request))
+		w.jobs.later(j, w.errOwnerUnreachable(request))
 	default:
-		r.cross(j, s, epoch)
+		w.cross(j, s, epoch)
 	}
 }
 
 // cross makes one attempt to send a write over the link.
-func (r *Router) cross(j *job, s *shard.Shard, epoch uint64) {
+func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 	request := j.GetRequest()
-	w := mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
+	write := mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
 	if extra := limits.TimeForSize(request.SizeVT()); extra > 0 {
-		w.Deadline = w.Deadline.Add(extra - limits.FarWriteWait)
+		write.Deadline = write.Deadline.Add(extra - limits.FarWriteWait)
 	}
 	j.out = true
-	r.Mirror.Forward(s.ID, w, func(o mirror.FarOutcome) {
+	w.mirror.Forward(s.ID, write, func(o mirror.FarOutcome) {
 		switch j.out = false; {
 		case o.Response != nil:
-			r.respond(j, o.Response)
+			w.jobs.respond(j, o.Response)
 		case o.Queued:
 			j.queued = true
-			r.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", r.region.Other().Name()))
+			w.jobs.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", w.region.Other().Name()))
 		default:
-			r.later(j, r.errOwnerUnreachable(request))
+			w.jobs.later(j, w.errOwnerUnreachable(request))
 		}
 	})
 }
 
 // lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.
-func (r *Router) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
+func (w *writer) lookForRepeat(j *job, s *shard.Shard, epoch uint64) {
 	commit := j.GetRequest().GetCommit()
-	r.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeat bool) {
+	w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeat bool) {
 		switch _, now, cached := s.Owner(commit.Tenant); {
 		case !cached || now != epoch || !s.Status().Leading:
-			r.advance(j)
+			w.jobs.advance(j)
 		case repeat:
-			r.admit(j, s)
+			w.admit(j, s)
 		default:
-			r.forward(j, s, epoch, true)
+			w.forward(j, s, epoch, true)
 		}
 	})
 }
 
-func (r *Router) errOwnerUnreachable(request *pb.Request) *pb.Error {
-	here, there := r.region.Name(), r.region.Other().Name()
+func (w *writer) errOwnerUnreachable(request *pb.Request) *pb.Error {
+	here, there := w.region.Name(), w.region.Other().Name()
 	if request.GetCreateTenant() != nil {
 		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "only %s can tell whether this name is free, and it cannot be reached from %s; "+
 			"try again once the link is up, or choose another name, or create the tenant in %[1]s with its home there and move it later", there, here)
@@ -136,63 +160,54 @@ func (r *Router) errOwnerUnreachable(request *pb.Request) *pb.Error {
 }
 
 // mayMove is to a move what mayPropose is to every proposal.
-func (r *Router) mayMove(j *job, s *shard.Shard) bool {
-	move, standing := j.GetMove(), r.Lease.Standing()
-	report := r.Mirror.Report(s)
+func (w *writer) mayMove(j *job, s *shard.Shard) bool {
+	move, standing := j.GetMove(), w.lease.Standing()
+	report := w.mirror.Report(s)
 	switch {
-	case move.To == r.region:
-		return r.mayPropose(j, s)
+	case move.To == w.region:
+		return w.mayPropose(j, s)
 	case standing.Deposed == move.To:
-		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
-	case !r.Mirror.Linked(s.ID):
-		r.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
+		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
+	case !w.mirror.Linked(s.ID):
+		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
 	case report.BacklogEvents > longestMoveBacklog:
-		r.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
-	case !r.Mirror.ProvedSince(s.ID, j.began):
+		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
+	case !w.mirror.ProvedSince(s.ID, j.began):
 		// The tenants are still written while the move waits here, so this adds nothing to their pause.
-		r.later(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has not answered shard %d; try again once the link is up", move.To.Name(), s.ID))
+		w.jobs.later(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has not answered shard %d; try again once the link is up", move.To.Name(), s.ID))
 	default:
-		return r.mayPropose(j, s)
+		return w.mayPropose(j, s)
 	}
 	return false
 }
 
-// Move implements failover.Shards.
-func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, err *pb.Error)) {
-	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun}
-	r.start(&job{
-		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
-		reply:    func(a *routerpb.Answer) { done(a.Tenants, a.Response.GetError()) },
-	}, limits.WriteWait)
-}
-
 // propose replicates the job as a command, and calls ended once that is applied or given up.
-func (r *Router) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
-	j.out, j.lapses = true, r.Lease.Lapses()
+func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
+	j.out, j.lapses = true, w.lease.Lapses()
 	done := func(result shard.Result) {
 		ended(result)
-		r.applied(j, s, result)
+		w.applied(j, s, result)
 	}
 	if j.packed != nil {
 		s.ProposeCommit(j.packed, done)
 	} else {
-		s.Propose(r.command(j), done)
+		s.Propose(w.command(j), done)
 	}
 }
 
 // command returns that of any job but a commit.
-func (r *Router) command(j *job) *shardpb.Command {
-	otherDeposed := r.Lease.Standing().Deposed == r.region.Other()
+func (w *writer) command(j *job) *shardpb.Command {
+	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
-		create.Actor, create.RoomBytes = j.Actor, uint64(r.HandoverBytes)
+		create.Actor, create.RoomBytes = j.Actor, uint64(w.handoverBytes)
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks
 		// soonest, so the change is then made all the same, and a takeover that undoes it says so in its report.
 		// A shard that has just changed its leader is not linked either, and that is no cut.
-		cut := !r.Mirror.Linked(j.Group) && !r.Lease.Standing().LinkUp
+		cut := !w.mirror.Linked(j.Group) && !w.lease.Standing().LinkUp
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
@@ -204,29 +219,29 @@ func (r *Router) command(j *job) *shardpb.Command {
 	}
 }
 
-func (r *Router) applied(j *job, s *shard.Shard, result shard.Result) {
+func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 	if j.answered() {
 		return
 	}
 	switch e := result.Response.GetError(); {
 	case result.Elsewhere:
 		j.out = false
-		r.advance(j)
+		w.jobs.advance(j)
 	case result.Term == 0 && (!e.OutcomeUnknown || j.repeatable() && j.source == client):
 		// It was not applied here, or not yet: the shard has another leader.
 		j.out, j.uncertain = false, j.uncertain || e.OutcomeUnknown
-		r.later(j, e)
+		w.jobs.later(j, e)
 	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
-		by := r.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
-		r.Mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
+		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
+		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
 			if delivered {
-				r.acknowledge(j, result)
+				w.acknowledge(j, result)
 			} else {
-				r.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
-					r.region.Name(), r.region.Other().Name()))
+				w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
+					w.region.Name(), w.region.Other().Name()))
 			}
 		})
 	default:
-		r.acknowledge(j, result)
+		w.acknowledge(j, result)
 	}
 }

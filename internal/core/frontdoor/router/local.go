@@ -1,0 +1,33 @@
+package router
+
+import (
+	"sync/atomic"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// localReplicas is the table of the shards that this node has a replica of.
+type localReplicas struct {
+	host *replica.Host
+
+	shards  []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
+	leaders []string                      // by shard, as its copy here last knew
+}
+
+func (l *localReplicas) shardOf(tenant string) uint32 { return pb.ShardOf(tenant, len(l.shards)) }
+
+// hasReplaced reports whether this node's replica has lost touch with a node, and knows another leader.
+func (l *localReplicas) hasReplaced(group uint32, node string) bool {
+	return int(group) < len(l.leaders) && l.leaders[group] != "" && l.leaders[group] != node && !l.host.Up(node)
+}
+
+// all visits the replicas, in order.
+func (l *localReplicas) all(visit func(*shard.Shard) bool) {
+	for i := range l.shards {
+		if s := l.shards[i].Load(); s != nil && !visit(s) {
+			return
+		}
+	}
+}
