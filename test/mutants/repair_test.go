@@ -244,7 +244,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: file a rescued write once for each replica",
-		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, c.wasRescued)", "r.Items"}, {"shard/rescue.go", "c.get(c.item(nameOf(item))) == nil", "true"}},
+		[]edit{{"shard/rescue.go", "slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })", "r.Items"}, {"shard/rescue.go", "c.get(c.item(nameOf(item))) == nil", "true"}},
 		catcher{"internal/core", "TestWritesAfterALostEntryGoToTheLedger"},
 	},
 	{

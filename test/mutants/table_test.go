@@ -197,7 +197,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn c.addItem(in, p, e)", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
+		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn l.addItem(c, in, p, e)", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
 		simulator,
 	},
 	{
@@ -207,7 +207,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget the deletes that follow a takeover",
-		[]edit{{"shard/commit.go", "c.keepTombstones(e)", ""}},
+		[]edit{{"shard/commit.go", "ef.ledger.keepTombstones(c, e)", ""}},
 		simulator,
 	},
 	{
@@ -242,12 +242,12 @@ var mutants = []mutant{
 	},
 	{
 		"trim ahead of the other region",
-		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, c.unneeded())", "oldest.OutboxEnd"}},
+		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, ap.undos.unneeded(c))", "oldest.OutboxEnd"}},
 		catcher{"internal/core", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
 	},
 	{
 		"trim an entry that an undo refers to",
-		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, c.unneeded())", "min(oldest.OutboxEnd, a.UndoFloor)"}},
+		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, ap.undos.unneeded(c))", "min(oldest.OutboxEnd, a.UndoFloor)"}},
 		catcher{"internal/core/shard", "TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo"},
 	},
 	{
@@ -302,7 +302,7 @@ var mutants = []mutant{
 	},
 	{
 		"let an undo depend on when it is stored",
-		[]edit{{"shard/before.go", "u := c.waiting.pop()", "u := c.waiting.pop(); u.floor = c.account.UndoFloor"}},
+		[]edit{{"shard/before.go", "u := ul.waiting.pop()", "u := ul.waiting.pop(); u.floor = c.account.UndoFloor"}},
 		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{
@@ -318,14 +318,14 @@ var mutants = []mutant{
 	{
 		"merge a stranded write",
 		[]edit{
-			{"shard/rejoin.go", "c.retract(e)", ""},
-			{"shard/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tc.fileReceived(", "if false {\n\t\t\tc.fileReceived("},
+			{"shard/rejoin.go", "rc.effects.retract(c, e)", ""},
+			{"shard/inbox.go", "if b.StrandedBy != 0 {\n\t\t\tw.ledger.fileReceived(c, ", "if false {\n\t\t\tw.ledger.fileReceived(c, "},
 		},
 		catcher{"internal/core", "TestStrandedWritesAreFiledUndoneAndResolved"},
 	},
 	{
 		"forget to undo a delete",
-		[]edit{{"shard/commit.go", "c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])", "if len(op.Value) > 0 { c.setRecord(e.Tenant, op.Key, e.Undo.Before[i]) }"}},
+		[]edit{{"shard/commit.go", "ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i])", "if len(op.Value) > 0 { ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i]) }"}},
 		simulator,
 	},
 	{
@@ -565,7 +565,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a tenant that was on its way unraised",
-		[]edit{{"shard/inbox.go", "c.raiseArrivals(e)", ""}},
+		[]edit{{"shard/inbox.go", "w.handovers.raiseArrivals(c, e)", ""}},
 		catcher{"internal/core", "TestATenantThatArrivesAfterTheRaiseIsRaisedToo"},
 	},
 	{

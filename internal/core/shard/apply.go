@@ -13,8 +13,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// change is one batch of commands being applied to a shard. It is made on a worker, so of its shard it may use only
-// the workspace, and what is safe from any goroutine.
+// change is one batch of commands being applied to a shard: the keys, the tenants' rows, the idempotency records and the
+// state, as the batch has left them so far. The parts of the applier read and write through it. It is made on a worker,
+// so of its shard it may use only the workspace, and what is safe from any goroutine.
 type change struct {
 	source
 	*workspace
@@ -58,26 +59,26 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		end := c.account.Outbox.End
 		switch {
 		case e.Reassembled != 0:
-			c.endReplay(e.Reassembled)
+			s.applier.recovery.endReplay(c, e.Reassembled)
 		case e.Superseded:
 			c.stopReplay(end)
 		case c.holes != nil && c.holes.Skipping:
 		case e.Restart != nil:
-			c.restart(*e.Restart)
+			s.applier.recovery.restart(c, *e.Restart)
 		case e.Branch != 0:
-			c.restart(replica.Restart{Nonce: e.Branch})
+			s.applier.recovery.restart(c, replica.Restart{Nonce: e.Branch})
 		default:
-			c.command(e.Data)
+			s.applier.command(c, e.Data)
 		}
 		c.interrupted = c.interrupted || !c.account.Readable()
-		if c.announceRestart(); c.holes != nil {
-			c.replayed(end)
+		if s.applier.outbox.announceRestart(c); c.holes != nil {
+			s.applier.recovery.replayed(c, end)
 		}
 		if c.err != nil {
 			return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 		}
 	}
-	c.finish()
+	s.applier.finish(c)
 	if c.err != nil {
 		return fmt.Errorf("applying to shard %d: %w", s.ID, c.err)
 	}
@@ -116,7 +117,48 @@ func (s *Shard) Applied(b storage.Batch) {
 	}
 }
 
-func (c *change) command(data []byte) {
+// applier hands each command to the part that judges it. A part calls only those that are listed above it. The parts
+// last from one batch to the next, and are given the change to work on. Like the workspace, they belong to the worker.
+type applier struct {
+	// The parts that store.
+	logs   logStore
+	undos  undoLog
+	ledger ledger
+	losses lossLog
+	banks  banks
+
+	// The parts that make entries take effect.
+	effects effects
+	outbox  outboxWriter
+
+	// The parts that judge commands.
+	committer committer
+	handovers handoverWriter
+	resolver  resolver
+	inbox     inboxWriter
+	recovery  recovery
+}
+
+// reset drops what the parts hold in memory, and connects them.
+func (ap *applier) reset() {
+	*ap = applier{}
+	ap.undos = undoLog{logs: &ap.logs}
+	ap.losses = lossLog{logs: &ap.logs}
+	ap.banks = banks{logs: &ap.logs, ledger: &ap.ledger}
+	ap.effects = effects{ledger: &ap.ledger}
+	ap.outbox = outboxWriter{logs: &ap.logs, losses: &ap.losses, effects: &ap.effects}
+	ap.committer = committer{undos: &ap.undos, ledger: &ap.ledger, outbox: &ap.outbox}
+	ap.handovers = handoverWriter{ledger: &ap.ledger, outbox: &ap.outbox}
+	ap.resolver = resolver{ledger: &ap.ledger, outbox: &ap.outbox, committer: &ap.committer, handovers: &ap.handovers}
+	ap.inbox = inboxWriter{
+		logs: &ap.logs, undos: &ap.undos, ledger: &ap.ledger, effects: &ap.effects, handovers: &ap.handovers, resolver: &ap.resolver,
+	}
+	ap.recovery = recovery{
+		logs: &ap.logs, undos: &ap.undos, ledger: &ap.ledger, losses: &ap.losses, banks: &ap.banks, effects: &ap.effects, outbox: &ap.outbox, resolver: &ap.resolver,
+	}
+}
+
+func (ap *applier) command(c *change, data []byte) {
 	var command shardpb.Command
 	if c.check(command.UnmarshalVTUnsafe(data)); c.err != nil {
 		return
@@ -127,65 +169,65 @@ func (c *change) command(data []byte) {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
 	}
 	if d := command.Delivery; d != nil {
-		c.deliver(d.Term, d.Offset)
+		ap.undos.deliver(c, d.Term, d.Offset)
 	}
 	if !c.awaited {
-		c.execute(&command)
+		ap.execute(c, &command)
 		return
 	}
 	began, fetched, written := c.shard.m.Now(), c.fetched, c.written
-	r := c.execute(&command)
+	r := ap.execute(c, &command)
 	r.Term, r.Took = ownership.Term(c.account.Term), c.shard.m.Now().Sub(began)
 	r.ReadBytes, r.WrittenBytes = c.fetched-fetched, c.written-written
 	c.results = append(c.results, result{command.Id, r})
 }
 
-func (c *change) execute(command *shardpb.Command) Result {
+func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return c.commit(body.Commit, command.Fingerprint, command.Lost)
+		return ap.committer.commit(c, body.Commit, command.Fingerprint, command.Lost)
 	case *shardpb.Command_SetQuota:
-		return c.setQuota(body.SetQuota)
+		return ap.committer.setQuota(c, body.SetQuota)
 	case *shardpb.Command_Batch:
-		return c.receive(body.Batch)
+		return ap.inbox.receive(c, body.Batch)
 	case *shardpb.Command_Create:
-		return c.create(body.Create)
+		return ap.handovers.create(c, body.Create)
 	case *shardpb.Command_Move:
-		return c.move(body.Move)
+		return ap.handovers.move(c, body.Move)
 	case *shardpb.Command_Resolve:
 		if c.holes != nil { // it judges conflicts by records that may lie in holes
 			c.stopReplay(c.account.Outbox.End)
 			return Result{}
 		}
-		return c.resolve(body.Resolve)
+		return ap.resolver.resolve(c, body.Resolve)
 	case *shardpb.Command_Salvage:
-		return c.salvage(body.Salvage)
+		return ap.recovery.salvage(c, body.Salvage)
 	case *shardpb.Command_Rescue:
-		return c.rescue(body.Rescue)
+		return ap.resolver.rescue(c, body.Rescue)
 	case *shardpb.Command_Seed:
-		return c.seed(body.Seed)
+		return ap.recovery.seed(c, body.Seed)
 	case *shardpb.Command_AbandonedSnapshot:
-		c.abandonSnapshot(body.AbandonedSnapshot)
+		ap.banks.abandonSnapshot(c, body.AbandonedSnapshot)
 	case *shardpb.Command_ClearLosses:
-		return c.clearLosses(body.ClearLosses)
+		return ap.losses.clearLosses(c, body.ClearLosses)
 	case *shardpb.Command_Losses:
-		c.mergeLosses(body.Losses.GetRecords())
+		ap.losses.mergeLosses(c, body.Losses.GetRecords())
 	case *shardpb.Command_Tick:
-		c.tick(body.Tick)
+		ap.tick(c, body.Tick)
 	case *shardpb.Command_Dictionary:
 		c.useDictionary(body.Dictionary)
 	case *shardpb.Command_Meet:
-		c.meet(body.Meet)
+		ap.recovery.meet(c, body.Meet)
 	case *shardpb.Command_Vouch:
-		c.vouch(body.Vouch)
+		ap.recovery.vouch(c, body.Vouch)
 	case *shardpb.Command_Takeover:
-		c.takeOverRegion(body.Takeover)
+		ap.recovery.takeOverRegion(c, body.Takeover)
 	case *shardpb.Command_Doubts:
-		c.raiseForDoubts(body.Doubts)
+		ap.handovers.raiseForDoubts(c, body.Doubts)
 	case *shardpb.Command_UndoStep:
-		c.undoStep(body.UndoStep)
+		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_MatchStep:
-		c.matchStep(body.MatchStep)
+		ap.resolver.matchStep(c, body.MatchStep)
 	default:
 		c.check(fmt.Errorf("a command of a newer format than this binary knows; upgrade it"))
 	}
@@ -193,8 +235,8 @@ func (c *change) execute(command *shardpb.Command) Result {
 }
 
 // finish stores what was changed in memory, once for the whole batch.
-func (c *change) finish() {
-	c.storeRuns()
+func (ap *applier) finish(c *change) {
+	ap.logs.storeRuns(c)
 	for _, t := range c.drafts {
 		if key := c.named(tableTenants, t.name); t.draft.exists() {
 			c.set(key, t.draft.appendTo(c.scratch()))

@@ -53,10 +53,10 @@ func (w *waiting) count(u waitingUndo, sign int) {
 }
 
 // overwritten returns the stored records that the operations would replace, with nil for those that do not exist.
-func (c *change) overwritten(tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
+func (cm *committer) overwritten(c *change, tenant string, ops []*pb.Op, lost []*shardpb.LostRecord) ([][]byte, *pb.Error) {
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
-		records[i] = c.replaced(c.record(tenant, op.Key), i, lost)
+		records[i] = cm.replaced(c, c.record(tenant, op.Key), i, lost)
 		if size += compression.Size(parseRecord(records[i]).packed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
@@ -77,29 +77,37 @@ func (s *Shard) MayRead(request *pb.Request) (bytes int) {
 	return min(len(commit.GetOps())*largest, limits.OverwrittenBytes)
 }
 
+// undoLog keeps what each write overwrote, for as long as a takeover could strand the write.
+type undoLog struct {
+	logs *logStore
+
+	waiting   waiting
+	unsettled bool // the store lacks some undo, or the floor
+}
+
 // keepUndo keeps what undoes the outbox's newest entry, until the other region has that.
-func (c *change) keepUndo(u waitingUndo) {
-	w := &c.waiting
+func (ul *undoLog) keepUndo(c *change, u waitingUndo) {
+	w := &ul.waiting
 	for w.push(u); w.records > mostWaitingRecords || w.bytes > mostWaitingBytes; {
-		c.storeOldestUndo()
+		ul.storeOldestUndo(c)
 	}
-	c.unsettled = true
+	ul.unsettled = true
 }
 
 // storeUndos must come before anything reads an undo.
-func (c *change) storeUndos() {
-	for len(c.waiting.undos) > 0 {
-		c.storeOldestUndo()
+func (ul *undoLog) storeUndos(c *change) {
+	for len(ul.waiting.undos) > 0 {
+		ul.storeOldestUndo(c)
 	}
 }
 
-func (c *change) storeOldestUndo() {
-	u := c.waiting.pop()
+func (ul *undoLog) storeOldestUndo(c *change) {
+	u := ul.waiting.pop()
 	undo := &shardpb.Undo{Before: make([][]byte, len(u.before)), LastOrigin: u.lastOrigin, LastOffset: u.lastOffset}
 	for i, stored := range u.before {
 		undo.Before[i] = u.abridge(c.here, stored)
 	}
-	c.add(&c.tails.undo, u.offset, codec.Encode(undo))
+	ul.logs.add(c, &ul.logs.tails.undo, u.offset, codec.Encode(undo))
 }
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the copies.
@@ -109,22 +117,22 @@ func (s *Shard) Delivered(offset uint64) {
 	}
 }
 
-func (c *change) raiseUndoFloor(offset uint64) {
-	c.account.UndoFloor, c.unsettled = offset, true
-	for w := &c.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
+func (ul *undoLog) raiseUndoFloor(c *change, offset uint64) {
+	c.account.UndoFloor, ul.unsettled = offset, true
+	for w := &ul.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
 		w.pop()
 	}
 }
 
 // Settle implements replica.StateMachine.
 func (s *Shard) Settle(b storage.Batch) error {
-	if !s.work.unsettled {
+	if !s.applier.undos.unsettled {
 		return nil
 	}
-	s.work.unsettled = false
+	s.applier.undos.unsettled = false
 	c := s.change(b)
-	c.storeUndos()
-	c.storeRuns()
+	s.applier.undos.storeUndos(c)
+	s.applier.logs.storeRuns(c)
 	c.storeState()
 	return c.err
 }

@@ -10,10 +10,17 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// committer judges a commit or a change of quota by its tenant and records, and appends it to the outbox if it is accepted.
+type committer struct {
+	undos  *undoLog
+	ledger *ledger
+	outbox *outboxWriter
+}
+
 // commit judges a client's write: first its key, then the owner, the epoch, the conditions and the quota.
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
-func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb.LostRecord) Result {
+func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, lost []*shardpb.LostRecord) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -21,7 +28,7 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
-		return c.answer(r.Tenant, first)
+		return cm.answer(c, r.Tenant, first)
 	}
 	if c.authority(r.Tenant).owner != c.here {
 		return Result{Elsewhere: true}
@@ -36,26 +43,26 @@ func (c *change) commit(r *pb.CommitRequest, fingerprint uint64, lost []*shardpb
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}
-	before, e := c.overwritten(r.Tenant, r.Ops, lost)
+	before, e := cm.overwritten(c, r.Tenant, r.Ops, lost)
 	if e != nil {
 		return refused(e)
 	}
 	for i, op := range r.Ops {
-		if e := c.unmet(op, before[i]); e != nil {
+		if e := cm.unmet(c, op, before[i]); e != nil {
 			return refused(e)
 		}
 		op.IfMatch, op.IfAbsent = "", false
 	}
-	added, e := c.withinQuota(r.Tenant, r.Ops, before)
+	added, e := cm.withinQuota(c, r.Tenant, r.Ops, before)
 	if e != nil {
 		return refused(e)
 	}
-	offset := c.write(&shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
+	offset := cm.write(c, &shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
 	t = c.current(r.Tenant)
-	return c.answer(r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
+	return cm.answer(c, r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
 
-func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
+func (cm *committer) unmet(c *change, op *pb.Op, stored []byte) *pb.Error {
 	r := parseRecord(stored)
 	switch {
 	case !op.IfAbsent && op.IfMatch == "":
@@ -73,22 +80,22 @@ func (c *change) unmet(op *pb.Op, stored []byte) *pb.Error {
 }
 
 // write gives an accepted write its place in the tenant's order, and keeps what undoes it.
-func (c *change) write(e *shardpb.Entry, overwritten [][]byte, added size) (offset uint64) {
+func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, added size) (offset uint64) {
 	t := c.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
 	undo := waitingUndo{floor: max(c.account.UndoFloor, c.account.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
-	c.supersedeRepeats(e)
+	cm.ledger.supersedeRepeats(c, e)
 	c.attachDictionaries(e)
-	undo.offset = c.append(e)
+	undo.offset = cm.outbox.append(c, e)
 	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
 		undo.before, c.account.IrreversibleAt, c.restated = nil, undo.offset, true
 	}
-	c.keepUndo(undo)
+	cm.undos.keepUndo(c, undo)
 	return undo.offset
 }
 
-func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
 	for _, op := range e.Ops {
 		var stored []byte
@@ -96,9 +103,9 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 			t.largest = max(t.largest, uint64(compression.Size(op.Value)))
 			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
 		}
-		c.setRecord(e.Tenant, op.Key, stored)
+		ef.setRecord(c, e.Tenant, op.Key, stored)
 	}
-	c.keepTombstones(e)
+	ef.ledger.keepTombstones(c, e)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
@@ -107,7 +114,7 @@ func (c *change) enactWrite(origin pb.Region, offset uint64, e *shardpb.Entry) {
 }
 
 // setRecord stores a record, or deletes it if stored is empty.
-func (c *change) setRecord(tenant, name string, stored []byte) {
+func (ef *effects) setRecord(c *change, tenant, name string, stored []byte) {
 	if key := c.record(tenant, name); len(stored) == 0 {
 		c.delete(key)
 	} else {
@@ -116,14 +123,14 @@ func (c *change) setRecord(tenant, name string, stored []byte) {
 	}
 }
 
-func (c *change) retractWrite(e *shardpb.Entry) {
+func (ef *effects) retractWrite(c *change, e *shardpb.Entry) {
 	for i, op := range e.Ops {
 		// The write that is referred to is undone later, and sets the record then. Nobody reads meanwhile.
 		if _, refers := reference(e.Undo.Before[i]); !refers {
-			c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
+			ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i])
 		}
 	}
-	c.dropTombstones(e)
+	ef.ledger.dropTombstones(c, e)
 	t := c.edit(e.Tenant)
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
@@ -132,7 +139,7 @@ func (c *change) retractWrite(e *shardpb.Entry) {
 	}
 }
 
-func (c *change) answer(tenant string, r *receipt) (answer Result) {
+func (cm *committer) answer(c *change, tenant string, r *receipt) (answer Result) {
 	if !c.awaited {
 		return answer
 	}

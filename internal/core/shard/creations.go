@@ -68,24 +68,24 @@ func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 
 // replayCreation creates the tenant again. This region owns it, whatever its home, as it does the
 // tenants of a takeover: so its writes can follow at once, even while the other region is away.
-func (c *change) replayCreation(name []byte, item *shardpb.Item, actor string) {
+func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, actor string) {
 	tenant := item.Write.Tenant
 	done := &shardpb.Resolution{Item: name, State: replayed, Actor: actor}
 	if c.current(tenant).exists() {
-		c.close(done) // it was forced, which says that the two tenants are one
+		rs.close(c, done) // it was forced, which says that the two tenants are one
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.
 	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
-	c.appendCreation(&shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
+	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
 }
 
 // appendCreation creates a tenant, and closes the stranded creations that this repeats.
-func (c *change) appendCreation(h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
+func (w *handoverWriter) appendCreation(c *change, h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Doubts: c.account.Outbox.Doubts, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
-	c.supersedeRepeats(e)
-	c.append(e)
+	w.ledger.supersedeRepeats(c, e)
+	w.outbox.append(c, e)
 }
 
 func resolves(resolutions []*shardpb.Resolution, item []byte) bool {

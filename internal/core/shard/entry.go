@@ -20,7 +20,7 @@ func stamped(origin pb.Region, offset uint64, e *shardpb.Entry) ownership.Positi
 }
 
 // extend stores an entry at the end of a log.
-func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset uint64) {
+func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []byte) (offset uint64) {
 	log := c.account.Log(origin)
 	log.End++
 	if e.Incarnation != 0 {
@@ -33,9 +33,9 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 		log.LastRequest = requestOf(e)
 	}
 	if origin == c.here {
-		c.add(&c.tails.outbox, log.End, raw)
+		l.add(c, &l.tails.outbox, log.End, raw)
 	} else {
-		c.add(&c.tails.inbox, log.End, raw)
+		l.add(c, &l.tails.inbox, log.End, raw)
 	}
 	if c.leading {
 		c.logged += uint64(len(raw))
@@ -45,8 +45,8 @@ func (c *change) extend(origin pb.Region, e *shardpb.Entry, raw []byte) (offset 
 
 // lastWritten returns when a log's last dated entry was, or zero if that has been trimmed. The entries
 // that announce restarts have no date.
-func (c *change) lastWritten(origin pb.Region) (unixMs int64) {
-	c.storeRuns()
+func (l *logStore) lastWritten(c *change, origin pb.Region) (unixMs int64) {
+	l.storeRuns(c)
 	log := c.account.Log(origin)
 	for offset := log.End; offset > log.Trimmed && unixMs == 0; offset-- {
 		var e shardpb.Entry
@@ -56,53 +56,58 @@ func (c *change) lastWritten(origin pb.Region) (unixMs int64) {
 	return unixMs
 }
 
+// effects makes an entry of either log take effect on the tenants and their records, and takes that back if it is stranded.
+type effects struct {
+	ledger *ledger
+}
+
 // enact gives an entry its effect, the same in the region that wrote it and in the other.
-func (c *change) enact(origin pb.Region, offset uint64, e *shardpb.Entry) {
+func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
-		c.enactWrite(origin, offset, e)
+		ef.enactWrite(c, origin, offset, e)
 	case shardpb.Kind_KIND_QUOTA:
 		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs,
 		})
-		c.recordLoss(e)
-		c.watchTenants(e.Term)
+		ef.ledger.recordLoss(c, e)
+		ef.ledger.watchTenants(c, e.Term)
 		c.restated = true
 		c.account.Outbox.Doubts, c.account.Inbox.Doubts = e.Doubts, e.Doubts // the other region is left no tenant to raise
 	case shardpb.Kind_KIND_RAISE:
 		log := c.account.Log(origin)
 		log.Doubts, c.restated = max(log.Doubts, e.Doubts), true
 	case shardpb.Kind_KIND_RESCUE:
-		c.enactRescue(e)
+		ef.ledger.enactRescue(c, e)
 	case shardpb.Kind_KIND_REJOIN:
-		c.recordLoss(e)
+		ef.ledger.recordLoss(c, e)
 	}
 	for _, h := range e.Handovers {
-		c.enactHandover(origin, offset, e, h)
+		ef.enactHandover(c, origin, offset, e, h)
 	}
 	for _, r := range e.Resolutions {
-		c.enactResolution(r, e.UnixMs)
+		ef.ledger.enactResolution(c, r, e.UnixMs)
 	}
 }
 
 // retract is the inverse of enact, for the newest entry of the outbox that is still in effect.
-func (c *change) retract(e *shardpb.Entry) {
+func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	switch e.Kind {
 	case shardpb.Kind_KIND_WRITE:
-		c.retractWrite(e)
+		ef.retractWrite(c, e)
 	case shardpb.Kind_KIND_QUOTA:
 		c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
-		c.forgetTakeover(e.Term)
-		c.unwatchTenants(e.Term)
+		ef.forgetTakeover(c, e.Term)
+		ef.ledger.unwatchTenants(c, e.Term)
 	}
 	for _, h := range e.Handovers {
-		c.retractHandover(h)
+		ef.retractHandover(c, h)
 	}
 	for _, r := range e.Resolutions {
-		c.retractResolution(r)
+		ef.ledger.retractResolution(c, r)
 	}
 }
 

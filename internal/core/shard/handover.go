@@ -17,8 +17,14 @@ const (
 	ordersRemembered = 64
 )
 
+// handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to the outbox.
+type handoverWriter struct {
+	ledger *ledger
+	outbox *outboxWriter
+}
+
 // create makes a tenant, if this region owns the unborn.
-func (c *change) create(r *shardpb.Create) Result {
+func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -27,7 +33,7 @@ func (c *change) create(r *shardpb.Create) Result {
 		if c.current(unborn).owner != c.here {
 			return Result{Elsewhere: true}
 		}
-		if e := c.takeRoom(r); e != nil {
+		if e := w.takeRoom(c, r); e != nil {
 			return refused(e)
 		}
 		owner := r.Home
@@ -36,7 +42,7 @@ func (c *change) create(r *shardpb.Create) Result {
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
 		epoch := ownership.NextEpoch(uint64(r.AfterEpoch)+c.epochsOfTakeovers(), owner)
-		c.appendCreation(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
+		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
 	}
 	t := c.current(r.Tenant)
 	if r.Home != t.home && r.Home != t.firstHome {
@@ -53,7 +59,7 @@ func (c *change) create(r *shardpb.Create) Result {
 
 // move hands tenants over in one entry. This region stops writing them as the entry is applied, and
 // the other starts when its inbox reaches the entry, after every write that came before.
-func (c *change) move(m *shardpb.Move) Result {
+func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -63,7 +69,7 @@ func (c *change) move(m *shardpb.Move) Result {
 	if c.account.CutOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}
-	handovers, e := c.plan(m)
+	handovers, e := w.plan(c, m)
 	if e != nil {
 		return refused(e)
 	}
@@ -74,14 +80,14 @@ func (c *change) move(m *shardpb.Move) Result {
 	if m.DryRun || len(handovers) == 0 {
 		return done
 	}
-	if offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
+	if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
 		done.Offset = offset
 	}
-	c.rememberOrder(&shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.account.Term}, handovers)
+	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.account.Term}, handovers)
 	return done
 }
 
-func (c *change) rememberOrder(record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
+func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
 	for _, h := range handovers {
 		if h.Owner == c.here || h.Tenant == unborn {
 			continue
@@ -104,7 +110,7 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
-func (c *change) plan(m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
+func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
 	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
 	if m.Failback {
 		tenants = c.allTenants()
@@ -130,29 +136,29 @@ func (r *row) handOver(name string, home, owner pb.Region, epoch uint64) *shardp
 	return &shardpb.Handover{Tenant: name, Home: home, Owner: owner, Epoch: epoch, WasHome: r.home, WasOwner: r.owner, WasEpoch: r.epoch}
 }
 
-func (c *change) enactHandover(origin pb.Region, offset uint64, e *shardpb.Entry, h *shardpb.Handover) {
+func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *shardpb.Entry, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
 		t.firstEpoch, t.firstDoubts = h.Epoch, e.Doubts
 		c.handoverBytes += HandoverBytes(h.Tenant)
-		c.watchCreated(h.Tenant, c.account.Position(origin, offset).Term)
+		ef.ledger.watchCreated(c, h.Tenant, c.account.Position(origin, offset).Term)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
 	if h.Epoch != h.WasEpoch {
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
-		c.setHistory(h.Tenant, lastOf(append(c.history(h.Tenant), change), epochsRemembered))
+		ef.setHistory(c, h.Tenant, lastOf(append(c.history(h.Tenant), change), epochsRemembered))
 	}
 }
 
-func (c *change) retractHandover(h *shardpb.Handover) {
+func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
 	if h.WasEpoch == 0 {
 		c.handoverBytes -= HandoverBytes(h.Tenant)
-		c.unwatchCreated(h.Tenant)
+		ef.ledger.unwatchCreated(c, h.Tenant)
 	}
-	c.setHistory(h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
+	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
 	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(nil, max(h.Epoch, c.undoneEpoch(h.Tenant))))
 }
 
@@ -169,7 +175,7 @@ func (s *source) history(tenant string) []*pb.EpochChange {
 	return t.History
 }
 
-func (c *change) setHistory(tenant string, history []*pb.EpochChange) {
+func (ef *effects) setHistory(c *change, tenant string, history []*pb.EpochChange) {
 	c.set(c.named(tableHistory, tenant), codec.Encode(&pb.Tenant{History: history}))
 }
 

@@ -11,9 +11,19 @@ import (
 // The inbox is this shard's copy of the peer shard's outbox (outbox.go). Batches may arrive late, twice or out of order, and
 // the inbox takes only the one that comes next. Nothing here appends what it receives to the outbox, so no change can loop.
 
+// inboxWriter checks the other region's entries, and has each take effect, or files it in the ledger if it is stranded.
+type inboxWriter struct {
+	logs      *logStore
+	undos     *undoLog
+	ledger    *ledger
+	effects   *effects
+	handovers *handoverWriter
+	resolver  *resolver
+}
+
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
 // run, so position and data are one commit, and a batch sent twice is refused the second time.
-func (c *change) receive(b *shardpb.Batch) Result {
+func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	a := c.account
 	switch {
 	case b.Origin != c.here.Other():
@@ -25,28 +35,28 @@ func (c *change) receive(b *shardpb.Batch) Result {
 	case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
-	c.unsettled = true
+	w.undos.unsettled = true
 	var filed filing
 	wasOpen := a.CutOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
 	for _, raw := range b.Entries {
 		*e = shardpb.Entry{Ops: e.Ops[:0]}
-		if fault := c.misfit(b, raw, e); fault != nil {
-			c.halt(fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
+		if fault := w.misfit(c, b, raw, e); fault != nil {
+			w.halt(c, fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))
 			return refusedBatch("the shard has halted")
 		}
-		offset := c.extend(b.Origin, e, raw)
+		offset := w.logs.extend(c, b.Origin, e, raw)
 		if b.StrandedBy != 0 {
-			c.fileReceived(&filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
+			w.ledger.fileReceived(c, &filed, a.Position(b.Origin, offset), ownership.Term(b.StrandedBy), e)
 		} else {
-			c.enact(b.Origin, offset, e)
-			c.raiseArrivals(e)
-			c.noteRescued(&filed, e)
+			w.effects.enact(c, b.Origin, offset, e)
+			w.handovers.raiseArrivals(c, e)
+			w.ledger.noteRescued(c, &filed, e)
 		}
 	}
-	c.actOn(&filed)
+	w.resolver.actOn(c, &filed)
 	if wasOpen && !a.CutOpen() {
-		c.matchEarlierTerms()
+		w.ledger.matchEarlierTerms(c)
 	}
 	return Result{}
 }
@@ -57,7 +67,7 @@ func refusedBatch(why string) Result {
 
 // misfit decodes an entry, keeps its dictionaries, and says why it cannot come next in its tenants' order. Offsets already
 // guarantee that it can, so a misfit is a bug or damage, and applying it would spread that.
-func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
+func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
@@ -84,7 +94,7 @@ func (c *change) misfit(b *shardpb.Batch, raw []byte, e *shardpb.Entry) error {
 	return nil
 }
 
-func (c *change) halt(alarm string) {
+func (w *inboxWriter) halt(c *change, alarm string) {
 	c.account.Halted, c.state.Alarm, c.restated = true, alarm, true
 	c.shard.m.Log().Error("shard halted", "shard", c.shard.ID, "alarm", alarm)
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // storeNewItem leaves the item as it was given.
-func (c *change) storeNewItem(name []byte, item *shardpb.Item) {
+func (l *ledger) storeNewItem(c *change, name []byte, item *shardpb.Item) {
 	w := item.Write
 	ops, undo := w.Ops, w.Undo
 	if w.SizeVT() > largestWholeItem && !isCreation(item) {

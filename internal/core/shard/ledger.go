@@ -79,17 +79,23 @@ func itemPosition(item *shardpb.Item) ownership.Position {
 	return stamped(item.Origin, item.Offset, item.Write)
 }
 
+// ledger keeps the stranded writes, with their index by idempotency key, and watches what happens to their tenants
+// so that conflicts can be judged. It decides nothing: the resolver does that.
+type ledger struct {
+	filed *sieve // of namesakes
+}
+
 // file counts a stranded entry and, if it is a write or a creation, puts it in the ledger and returns its item.
-func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	c.restated = true
 	switch e.Kind {
 	case shardpb.Kind_KIND_REJOIN:
-		c.recordLoss(e) // what was lost stays lost, whatever became of the entry that says so
+		l.recordLoss(c, e) // what was lost stays lost, whatever became of the entry that says so
 	case shardpb.Kind_KIND_CREATION:
 		for _, h := range e.Handovers { // it has one
 			in.Creations++
 			e.Tenant, e.Epoch = h.Tenant, h.Epoch
-			return c.addItem(in, p, e)
+			return l.addItem(c, in, p, e)
 		}
 	case shardpb.Kind_KIND_MOVE:
 		in.Moves += countTenants(e.Handovers)
@@ -97,31 +103,31 @@ func (c *change) file(in *ownership.Stranding, p ownership.Position, e *shardpb.
 		in.Quotas++
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
-		return c.addItem(in, p, e)
+		return l.addItem(c, in, p, e)
 	case shardpb.Kind_KIND_RESCUE:
-		c.enactRescue(e)
+		l.enactRescue(c, e)
 	}
 	return nil
 }
 
-func (c *change) addItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+func (l *ledger) addItem(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	stamp(e, p)
 	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
 	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed }); i >= 0 {
 		item.ReplayOf = e.Resolutions[i].Item
 	}
 	e.Resolutions, e.Dictionaries = nil, nil
-	c.storeNewItem(name, item)
-	c.countOpen(item, 1)
-	c.watchItem(name, item)
+	l.storeNewItem(c, name, item)
+	l.countOpen(c, item, 1)
+	l.watchItem(c, name, item)
 	if !isCreation(item) {
-		c.addNamesake(hashKey(e.Tenant, replayKey(item)), name)
+		l.addNamesake(c, hashKey(e.Tenant, replayKey(item)), name)
 	}
 	return item
 }
 
 // countOpen counts an item as open, or with a sign of -1 as closed.
-func (c *change) countOpen(item *shardpb.Item, sign int) {
+func (l *ledger) countOpen(c *change, item *shardpb.Item, sign int) {
 	c.state.StrandedOpen += uint64(sign)
 	if isCreation(item) {
 		c.state.CreationsOpen += uint64(sign)
@@ -135,17 +141,17 @@ type filing struct {
 }
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
-func (c *change) fileReceived(f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
-	item := c.file(c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
+func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
+	item := l.file(c, c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if item != nil {
-		c.noteIfDecided(f, item)
+		l.noteIfDecided(c, f, item)
 	}
-	c.noteRescued(f, e)
+	l.noteRescued(c, f, e)
 }
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
-func (c *change) noteIfDecided(f *filing, item *shardpb.Item) {
+func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 	if c.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
@@ -158,7 +164,7 @@ func (c *change) noteIfDecided(f *filing, item *shardpb.Item) {
 
 // matchEarlierTerms begins to match older items with their retries, once the deposed region has rejoined.
 // It was the owner's task, and this takeover may have cut it short.
-func (c *change) matchEarlierTerms() {
+func (l *ledger) matchEarlierTerms(c *change) {
 	a := c.account
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
 	if c.state.StrandedOpen > 0 && slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
@@ -168,7 +174,7 @@ func (c *change) matchEarlierTerms() {
 
 // matchStep goes through a part of the ledger, which may have millions of items. An item that it has yet to reach is
 // listed as open, but cannot be made twice, since a replay asks the same questions first.
-func (c *change) matchStep(step *shardpb.Step) {
+func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 	if c.state.MatchFrom == nil || !c.account.Writable() {
 		return
 	}
@@ -183,21 +189,21 @@ func (c *change) matchStep(step *shardpb.Step) {
 		}
 		var item shardpb.Item
 		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < c.account.Term {
-			c.noteIfDecided(&f, &item)
+			rs.ledger.noteIfDecided(c, &f, &item)
 		}
 		return c.err == nil
 	})
-	c.actOn(&f)
+	rs.actOn(c, &f)
 }
 
 // actOn closes the items that were already decided here, and raises each tenant past
 // any epoch that a stranded rival gave it, so that no epoch that a client has seen is still to come.
-func (c *change) actOn(f *filing) {
+func (rs *resolver) actOn(c *change, f *filing) {
 	if !c.account.Writable() {
 		return
 	}
 	if len(f.decided) > 0 {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
 	}
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}
@@ -208,35 +214,35 @@ func (c *change) actOn(f *filing) {
 		}
 	}
 	if len(raises) > 0 {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
 	}
 }
 
-func (c *change) enactResolution(r *shardpb.Resolution, unixMs int64) {
-	if item := c.restate(r.Item, r.State, r.Actor, unixMs); item != nil && r.RemadeBy != 0 {
+func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
+	if item := l.restate(c, r.Item, r.State, r.Actor, unixMs); item != nil && r.RemadeBy != 0 {
 		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), branchOf(item))
 	}
 }
 
-func (c *change) retractResolution(r *shardpb.Resolution) {
-	if item := c.restate(r.Item, open, "", 0); item != nil && r.RemadeBy != 0 {
+func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
+	if item := l.restate(c, r.Item, open, "", 0); item != nil && r.RemadeBy != 0 {
 		c.delete(c.remake(item.Write.Tenant, r.RemadeBy, r.Item))
 	}
 }
 
 // restate sets an item's state, and returns the item if the ledger has it.
-func (c *change) restate(name []byte, state pb.StrandedState, actor string, unixMs int64) *shardpb.Item {
+func (l *ledger) restate(c *change, name []byte, state pb.StrandedState, actor string, unixMs int64) *shardpb.Item {
 	item := &shardpb.Item{}
 	if !c.load(c.item(name), item) {
 		return nil
 	}
-	c.editWatch(item.Write.Tenant, func(w *shardpb.Watch) {
+	l.editWatch(c, item.Write.Tenant, func(w *shardpb.Watch) {
 		if item.State == open {
-			c.countOpen(item, -1)
+			l.countOpen(c, item, -1)
 			w.Open--
 		}
 		if state == open {
-			c.countOpen(item, 1)
+			l.countOpen(c, item, 1)
 			w.Open++
 		}
 	})

@@ -35,15 +35,20 @@ func OfLoss(id string) (shard uint32, ok bool) {
 	return shard, err == nil
 }
 
+// lossLog records the windows in which acknowledged writes may have been lost, until an operator clears them.
+type lossLog struct {
+	logs *logStore
+}
+
 // noteRestartLoss records that the outbox may have been longer before a restart. The peer shard cannot
 // rule that out: a write is acknowledged before it crosses the link, so the last ones leave no trace there.
 // No command says when the restart was, so the leader dates the record afterwards.
-func (c *change) noteRestartLoss(nonce uint64) {
+func (l *lossLog) noteRestartLoss(c *change, nonce uint64) {
 	if c.account.Hollow {
 		return // either the cluster is new, or a re-seed will report the loss of everything
 	}
-	c.noteLoss(nonce, causeRestart, &pb.LossWindow{
-		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.account.Outbox.End, FromUnixMs: c.lastWritten(c.here),
+	l.noteLoss(c, nonce, causeRestart, &pb.LossWindow{
+		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.account.Outbox.End, FromUnixMs: l.logs.lastWritten(c, c.here),
 	})
 }
 
@@ -51,12 +56,12 @@ func (c *change) noteRestartLoss(nonce uint64) {
 //
 // Both regions can find the same loss: East as it gives up a re-seed from West, and West as it comes back empty.
 // So the id is made from the window, and the two records merge into one.
-func (c *change) noteReseedLoss(window *pb.LossWindow) {
+func (l *lossLog) noteReseedLoss(c *change, window *pb.LossWindow) {
 	EndWindow(window, cmp.Or(window.ToUnixMs, c.unixMs))
-	c.noteLoss(xxh3.Hash(codec.Encode(window)), reasonReseed, window.CloneVT())
+	l.noteLoss(c, xxh3.Hash(codec.Encode(window)), reasonReseed, window.CloneVT())
 }
 
-func (c *change) noteLoss(nonce uint64, cause string, window *pb.LossWindow) {
+func (l *lossLog) noteLoss(c *change, nonce uint64, cause string, window *pb.LossWindow) {
 	record := &shardpb.LossRecord{
 		Loss: &pb.Loss{Id: fmt.Sprintf(lossIDFormat, c.shard.ID, nonce), Region: c.here, Cause: cause, Window: window},
 	}
@@ -66,7 +71,7 @@ func (c *change) noteLoss(nonce uint64, cause string, window *pb.LossWindow) {
 	if n := len(c.state.Losses); n > 0 {
 		record.Serial = c.state.Losses[n-1].Serial + 1
 	}
-	c.mergeLosses([]*shardpb.LossRecord{record})
+	l.mergeLosses(c, []*shardpb.LossRecord{record})
 }
 
 // EndWindow sets when a loss window ended. Its two times may come from different machines' clocks. If
@@ -77,7 +82,7 @@ func EndWindow(window *pb.LossWindow, toUnixMs int64) {
 	}
 }
 
-func (c *change) mergeLosses(records []*shardpb.LossRecord) {
+func (l *lossLog) mergeLosses(c *change, records []*shardpb.LossRecord) {
 	c.state.Losses, c.restated = MergeLosses(c.state.Losses, records), true
 }
 
@@ -129,7 +134,7 @@ func CompareLossVersions(a, b *shardpb.LossRecord) int {
 }
 
 // clearLosses ends the alarm for some of the shard's losses. They stay in the list.
-func (c *change) clearLosses(order *shardpb.ClearLosses) Result {
+func (l *lossLog) clearLosses(c *change, order *shardpb.ClearLosses) Result {
 	for _, id := range order.Ids {
 		if indexOfLoss(c.state.Losses, id) < 0 {
 			return refused(NoSuchLoss(id))

@@ -109,7 +109,7 @@ func (r *reading) shown(key, stored []byte) record {
 func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
 
 // replaced returns the record that a commit's operation replaces, or a stand-in if that is lost.
-func (c *change) replaced(key []byte, op int, lost []*shardpb.LostRecord) []byte {
+func (cm *committer) replaced(c *change, key []byte, op int, lost []*shardpb.LostRecord) []byte {
 	for _, l := range lost {
 		if int(l.Op) != op {
 			continue
@@ -180,7 +180,7 @@ func (s *Shard) UndoLost() bool {
 }
 
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
-func (c *change) abandonOutbox() {
+func (l *logStore) abandonOutbox(c *change) {
 	c.account.IrreversibleAt = c.account.Outbox.End
-	c.trim(c.here, c.account.Outbox.End)
+	l.trim(c, c.here, c.account.Outbox.End)
 }

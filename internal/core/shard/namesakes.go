@@ -26,8 +26,8 @@ func replayKey(item *shardpb.Item) string {
 	return "stranded:" + itemPosition(item).ETag()
 }
 
-func (c *change) findNamesakes(h keyHash) (names [][]byte) {
-	if !c.filed.mayHold(0, h) {
+func (l *ledger) findNamesakes(c *change, h keyHash) (names [][]byte) {
+	if !l.filed.mayHold(0, h) {
 		return nil
 	}
 	var namesakes shardpb.Namesakes
@@ -35,9 +35,9 @@ func (c *change) findNamesakes(h keyHash) (names [][]byte) {
 	return namesakes.Items
 }
 
-func (c *change) addNamesake(h keyHash, name []byte) {
-	c.set(c.namesakes(h), codec.Encode(&shardpb.Namesakes{Items: append(c.findNamesakes(h), name)}))
-	c.filed.add(0, h)
+func (l *ledger) addNamesake(c *change, h keyHash, name []byte) {
+	c.set(c.namesakes(h), codec.Encode(&shardpb.Namesakes{Items: append(l.findNamesakes(c, h), name)}))
+	l.filed.add(0, h)
 }
 
 // siftNamesakes takes what follows the table in a key.
@@ -48,14 +48,14 @@ func siftNamesakes(s *sieve, key []byte) {
 }
 
 // openRepeats returns the names of the open items that a write under that key, or a creation, repeats.
-func (c *change) openRepeats(e *shardpb.Entry, key string) (names [][]byte) {
+func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string) (names [][]byte) {
 	var candidates [][]byte
 	same := func(item *shardpb.Item) bool { return item.Write.Fingerprint == e.Fingerprint }
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		created := e.Handovers[0]
 		candidates, same = c.watchOf(created.Tenant).Creations, func(item *shardpb.Item) bool { return homeOf(item) == created.Home }
 	} else {
-		candidates = c.findNamesakes(hashKey(e.Tenant, key))
+		candidates = l.findNamesakes(c, hashKey(e.Tenant, key))
 	}
 	for _, name := range candidates {
 		var item shardpb.Item
@@ -67,22 +67,22 @@ func (c *change) openRepeats(e *shardpb.Entry, key string) (names [][]byte) {
 }
 
 // supersedeRepeats makes a write or a creation close the open items that it repeats.
-func (c *change) supersedeRepeats(e *shardpb.Entry) {
+func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 || e.Kind == shardpb.Kind_KIND_WRITE && e.IdempotencyKey == "" {
 		return
 	}
-	for _, name := range c.openRepeats(e, e.IdempotencyKey) {
+	for _, name := range l.openRepeats(c, e, e.IdempotencyKey) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq})
 	}
 }
 
 // discard closes an open item, and with it every other that would make the same write.
-func (c *change) discard(item *shardpb.Item, actor string) {
+func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
-	for _, name := range c.openRepeats(item.Write, replayKey(item)) {
+	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item)) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
 	}
-	c.append(e)
+	rs.outbox.append(c, e)
 }
 
 // discardedOriginal returns the discarded item that a stranded replay descends from, or nil.

@@ -13,18 +13,25 @@ import (
 //  3. deliver notes that the peer shard has it. From then on no takeover can strand it.
 //  4. A tick trims it, once it is unneeded and has left the replay window (retention.go).
 
+// outboxWriter turns what this region has accepted into the outbox's next entry, and has it take effect.
+type outboxWriter struct {
+	logs    *logStore
+	losses  *lossLog
+	effects *effects
+}
+
 // append adds an entry to the outbox and enacts it. It is the only way into the outbox.
-func (c *change) append(e *shardpb.Entry) (offset uint64) {
+func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 	e.UnixMs = c.unixMs
 	if e.Loss != nil {
-		c.noteReseedLoss(e.Loss)
+		o.losses.noteReseedLoss(c, e.Loss)
 	}
-	if c.spanEnded() {
+	if o.spanEnded(c) {
 		e.Incarnation, e.Term, e.TokenKey = c.account.Incarnation, c.account.Term, c.state.TokenKey
 	}
 	raw := codec.Encode(e)
-	offset = c.extend(c.here, e, raw)
-	c.enact(c.here, offset, e)
+	offset = o.logs.extend(c, c.here, e, raw)
+	o.effects.enact(c, c.here, offset, e)
 	if c.leading {
 		c.appended = append(c.appended, raw)
 	}
@@ -32,7 +39,7 @@ func (c *change) append(e *shardpb.Entry) (offset uint64) {
 }
 
 // spanEnded reports whether the outbox's next entry begins a span.
-func (c *change) spanEnded() bool {
+func (o *outboxWriter) spanEnded(c *change) bool {
 	head := c.account.Outbox.Head()
 	return head.Incarnation != c.account.Incarnation || head.Term != c.account.Term
 }
@@ -61,14 +68,14 @@ func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Bat
 
 // deliver raises the undo floor to what the other region has: no cut can fall below that. The state
 // is not stored for this alone, since it happens a hundred times a second.
-func (c *change) deliver(term, offset uint64) {
+func (ul *undoLog) deliver(c *change, term, offset uint64) {
 	if a := c.account; term == a.Term && a.Readable() && offset > a.UndoFloor {
-		c.raiseUndoFloor(offset)
+		ul.raiseUndoFloor(c, offset)
 		c.state.OwedBytes = 0
 	}
 }
 
 // unneeded returns the offset through which the outbox is needed neither to send nor to undo.
-func (c *change) unneeded() uint64 {
+func (ul *undoLog) unneeded(c *change) uint64 {
 	return max(c.state.Unreferenced, max(c.account.UndoFloor, farthestReference)-farthestReference)
 }

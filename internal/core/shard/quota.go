@@ -65,7 +65,7 @@ func (q quota) orDefault(maxBytes uint64) quota {
 
 // withinQuota returns what a write adds to its tenant, or refuses it. It never refuses one that adds no bytes,
 // so a tenant whose quota was lowered can always get back under it.
-func (c *change) withinQuota(tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
+func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
 	t, added := c.current(tenant), growth(ops, before)
 	q := t.quota.orDefault(c.defaultMaxBytes)
 	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
@@ -80,7 +80,7 @@ func (c *change) withinQuota(tenant string, ops []*pb.Op, before [][]byte) (size
 
 // setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region
 // before any move does, and each write is judged by the quota that is in force at its place in the order.
-func (c *change) setQuota(command *shardpb.SetQuota) Result {
+func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -92,7 +92,7 @@ func (c *change) setQuota(command *shardpb.SetQuota) Result {
 	if !t.exists() {
 		return refused(noSuchTenant(name))
 	}
-	offset := c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()})
+	offset := cm.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()})
 	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.current(name))}}}
 	if command.AwaitDelivery {
 		answer.Offset = offset

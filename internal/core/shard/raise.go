@@ -21,25 +21,25 @@ func (r *row) raisedEpoch(doubts uint64) uint64 {
 }
 
 // raiseForDoubts raises every tenant that this region owns.
-func (c *change) raiseForDoubts(doubts uint64) {
+func (w *handoverWriter) raiseForDoubts(c *change, doubts uint64) {
 	if doubts > c.account.Outbox.Doubts && c.account.Writable() {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: c.raises(c.allTenants(), doubts), Doubts: doubts})
+		w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: w.raises(c, c.allTenants(), doubts), Doubts: doubts})
 	}
 }
 
 // raiseArrivals raises the tenants that an entry of the other region's log has just handed to this one,
 // if that region had not raised them yet.
-func (c *change) raiseArrivals(e *shardpb.Entry) {
+func (w *handoverWriter) raiseArrivals(c *change, e *shardpb.Entry) {
 	var names []string
 	for _, h := range e.Handovers {
 		names = append(names, h.Tenant)
 	}
-	if raises := c.raises(c.rowsOf(names...), c.account.Outbox.Doubts); len(raises) > 0 && c.account.Writable() {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
+	if raises := w.raises(c, c.rowsOf(names...), c.account.Outbox.Doubts); len(raises) > 0 && c.account.Writable() {
+		w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RAISE, Handovers: raises})
 	}
 }
 
-func (c *change) raises(tenants []namedRow, doubts uint64) (raises []*shardpb.Handover) {
+func (w *handoverWriter) raises(c *change, tenants []namedRow, doubts uint64) (raises []*shardpb.Handover) {
 	for _, t := range tenants {
 		if name := t.name; t.owner == c.here && name != unborn && t.raisedEpoch(doubts) > t.epoch {
 			raises = append(raises, t.handOver(name, t.home, c.here, t.raisedEpoch(doubts)))

@@ -21,15 +21,15 @@ import (
 // commands from there on are filed once the shard has been re-seeded, as requests whose outcome is unknown (rescue.go).
 
 // beginReplay runs as reassembled keys are loaded, before the ends of the logs are looked up.
-func (c *change) beginReplay(stateLost bool) {
+func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	if r := c.state.Replay; r != nil { // the keys are from a checkpoint or a snapshot of a replay that is under way
 		c.holes.Skipping = r.StoppedAt != 0
 		return
 	}
 	a := c.account
 	if stateLost {
-		c.state.SecondBank = c.hasTenants(keys{prefix: c.prefix, bank: secondBank}) && !c.hasTenants(keys{prefix: c.prefix})
-		c.openBank()
+		c.state.SecondBank = rc.banks.hasTenants(c, keys{prefix: c.prefix, bank: secondBank}) && !rc.banks.hasTenants(c, keys{prefix: c.prefix})
+		rc.banks.openBank(c)
 		start, end := c.table(tableRecords)
 		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
 			if r := parseRecord(value); r.origin.Valid() {
@@ -39,12 +39,12 @@ func (c *change) beginReplay(stateLost bool) {
 		})
 	}
 	c.state.Replay = &shardpb.Replay{After: a.Outbox.End, StateLost: stateLost}
-	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, c.swaysOutcomes) {
+	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return rc.swaysOutcomes(c, hole) }) {
 		c.stopReplay(a.Outbox.End)
 	}
 }
 
-func (c *change) hasTenants(bank keys) (found bool) {
+func (bs *banks) hasTenants(c *change, bank keys) (found bool) {
 	start, end := bank.table(tableTenants)
 	c.scan(start, end, func(_, _ []byte) bool { found = true; return false })
 	return found
@@ -52,7 +52,7 @@ func (c *change) hasTenants(bank keys) (found bool) {
 
 // swaysOutcomes reports whether a hole may change what comes of any command. One among the records affects only the writes
 // to those, and one in the past of a log only the commands that fail on it.
-func (c *change) swaysOutcomes(hole engine.Range) bool {
+func (rc *recovery) swaysOutcomes(c *change, hole engine.Range) bool {
 	within := func(start, end []byte) bool {
 		return bytes.Compare(start, hole.Start) <= 0 && bytes.Compare(hole.End, end) <= 0
 	}
@@ -70,7 +70,7 @@ func (c *change) stopReplay(sureThrough uint64) {
 }
 
 // replayed follows each entry of a replay. A command that has failed on a hole is left half done.
-func (c *change) replayed(endBefore uint64) {
+func (rc *recovery) replayed(c *change, endBefore uint64) {
 	if c.err != nil && !isDamage(c.err) {
 		c.err = nil
 		c.stopReplay(endBefore)
@@ -89,9 +89,9 @@ func (c *change) inHole(key, stored []byte) bool {
 }
 
 // endReplay takes the marker. The shard gives way, and is unfit for anything but a re-seed.
-func (c *change) endReplay(nonce uint64) {
-	c.storeUndos()
-	c.dropStaged()
+func (rc *recovery) endReplay(c *change, nonce uint64) {
+	rc.undos.storeUndos(c)
+	rc.banks.dropStaged(c)
 	a := c.account
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
 	if c.state.Replay.StateLost { // The spare bank must be empty.
@@ -102,7 +102,7 @@ func (c *change) endReplay(nonce uint64) {
 
 // renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the ruler lacks, so that no token is
 // taken for another write's. Those up to the end of the ruler's inbox are presumed to be the ones that it has.
-func (c *change) renameUnsure(ruler *ownership.Account) {
+func (rc *recovery) renameUnsure(c *change, ruler *ownership.Account) {
 	if c.holes != nil {
 		return // this is an earlier re-seed, which is being replayed
 	}
@@ -124,7 +124,7 @@ func (c *change) renameUnsure(ruler *ownership.Account) {
 }
 
 // keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped may need one that never crossed the link.
-func (c *change) keepDictionaries() {
+func (bs *banks) keepDictionaries(c *change) {
 	kept, spare := map[string][]byte{}, c.otherBank()
 	start, end := c.table(tableDictionaries)
 	c.scan(start, end, func(key, value []byte) bool {

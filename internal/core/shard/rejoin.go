@@ -37,13 +37,13 @@ func roomOf(step *shardpb.Step) page {
 
 // undoStep files and undoes some stranded entries, newest first. Its progress is in the same commit
 // as its work, so any leader carries on where the last stopped.
-func (c *change) undoStep(step *shardpb.Step) {
+func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 	a := c.account
 	if a.Phase != ownership.Phase_PHASE_UNDOING {
 		return
 	}
 	c.restated = true
-	outbox := c.unwind()
+	outbox := rc.undos.unwind(c)
 	stranding, offset := a.Outbox.NextToUndo()
 	room := roomOf(step)
 	for ; stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
@@ -51,13 +51,13 @@ func (c *change) undoStep(step *shardpb.Step) {
 		if c.err != nil {
 			return
 		}
-		c.retract(e)
-		c.file(stranding, a.Position(c.here, offset), e)
+		rc.effects.retract(c, e)
+		rc.ledger.file(c, stranding, a.Position(c.here, offset), e)
 		stranding.ToUndo--
 		room.take(size)
 	}
 	if outbox.close(); stranding == nil {
 		a.Phase = ownership.Phase_PHASE_SOUND
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut})
+		rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut})
 	}
 }

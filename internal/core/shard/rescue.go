@@ -222,11 +222,11 @@ func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
 }
 
 // rescue files the items that no replica has sent before.
-func (c *change) rescue(r *shardpb.Rescue) Result {
+func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Rescued: slices.DeleteFunc(r.Items, c.wasRescued)}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Rescued: slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })}
 	if len(e.Rescued) == 0 {
 		return Result{}
 	}
@@ -236,20 +236,20 @@ func (c *change) rescue(r *shardpb.Rescue) Result {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
 	}
-	c.append(e)
+	rs.outbox.append(c, e)
 	var filed filing
-	c.noteRescued(&filed, e)
-	c.actOn(&filed)
+	rs.ledger.noteRescued(c, &filed, e)
+	rs.actOn(c, &filed)
 	return Result{}
 }
 
 // wasRescued also skips the creation of a tenant that exists.
-func (c *change) wasRescued(item *shardpb.Item) bool {
+func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
 	tenant := item.Write.Tenant
 	if isCreation(item) && judgeCreation(item, c.current(tenant)).made {
 		return true
 	}
-	names := slices.Concat(c.findNamesakes(hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)
+	names := slices.Concat(l.findNamesakes(c, hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		var other shardpb.Item
 		return c.load(c.item(name), &other) && requestOf(other.Write) == requestOf(item.Write)
@@ -257,20 +257,20 @@ func (c *change) wasRescued(item *shardpb.Item) bool {
 }
 
 // enactRescue is never undone, and is repeated if a takeover strands the entry.
-func (c *change) enactRescue(e *shardpb.Entry) {
+func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	for _, item := range e.Rescued {
 		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil {
 			c.restated = true
-			c.addItem(&ownership.Stranding{}, itemPosition(item), item.Write)
+			l.addItem(c, &ownership.Stranding{}, itemPosition(item), item.Write)
 		}
 	}
 }
 
 // noteRescued has the tenants' owner close the items that their clients have already made again.
-func (c *change) noteRescued(f *filing, e *shardpb.Entry) {
+func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 	for _, rescued := range e.Rescued {
 		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
-			c.noteIfDecided(f, item)
+			l.noteIfDecided(c, f, item)
 		}
 	}
 }

@@ -19,9 +19,9 @@ import (
 
 const pieceBytes = 256 << 10
 
-func (c *change) beginReseed(ruler *ownership.Account) {
+func (rc *recovery) beginReseed(c *change, ruler *ownership.Account) {
 	a := c.account
-	c.renameUnsure(ruler)
+	rc.renameUnsure(c, ruler)
 	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
 	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
@@ -117,7 +117,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries 
 // A branch keeps the term under which its filing began. Say West files half of East's writes, takes over
 // again, and files the rest under its new term. They would seem to have left their tenants' orders only
 // where the first half ends, and a replay would overlook what West wrote before that point.
-func (c *change) salvage(s *shardpb.Salvage) Result {
+func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 	a := c.account
 	if s.Term != a.Term || !a.CutOpen() || !a.Writable() || !s.Origin.Valid() {
 		return refusedBatch("no re-seed is under way in that term")
@@ -131,13 +131,13 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 		}
 		if log.StrandingOf(p.Incarnation, p.Offset) == nil && !log.Has(p.Incarnation, p.Offset) {
 			if log == a.Inbox && p.Offset == log.End+1 && follows == log.Head().Incarnation {
-				c.keepSalvaged(e.CloneVT())
+				rc.keepSalvaged(c, e.CloneVT())
 			}
 			if by := ownership.Term(cmp.Or(s.StrandedBy, branch)); s.Incomplete && e.Kind == shardpb.Kind_KIND_RESTART {
 				log.StrandLost(p.Incarnation, p.Offset, by)
 				c.restated = true
 			} else {
-				c.fileReceived(&filed, p, by, e)
+				rc.ledger.fileReceived(c, &filed, p, by, e)
 			}
 			news = true
 		}
@@ -145,20 +145,20 @@ func (c *change) salvage(s *shardpb.Salvage) Result {
 	}
 	if t := c.takeover(a.Term); s.Incomplete && news && t != nil && t.Loss == nil {
 		t.Loss = &pb.LossWindow{Log: pb.LogName(s.Origin, c.shard.ID), AfterOffset: s.First - 1}
-		c.noteReseedLoss(t.Loss)
+		rc.losses.noteReseedLoss(c, t.Loss)
 	}
 	// The ledger has changed by no entry of this log. Without a mark, neither disks from before nor a
 	// cut below this point would show that the regions differ.
 	if news {
-		a.SalvagedAt = c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
+		a.SalvagedAt = rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
 	}
-	c.actOn(&filed)
+	rc.resolver.actOn(c, &filed)
 	return Result{}
 }
 
 // keepSalvaged adds a salvaged entry to the inbox, which it continues. The snapshot takes it back to
 // its region, whose readers find it there flagged, and not another entry at its offset.
-func (c *change) keepSalvaged(e *shardpb.Entry) {
+func (rc *recovery) keepSalvaged(c *change, e *shardpb.Entry) {
 	head := c.account.Inbox.Head()
 	if e.Term >= c.account.Term {
 		e.Term = head.Term // it is of a rejoin that came too late, and must not close the cut
@@ -166,15 +166,15 @@ func (c *change) keepSalvaged(e *shardpb.Entry) {
 	if e.Incarnation == head.Incarnation && e.Term == head.Term {
 		e.Incarnation, e.Term, e.TokenKey = 0, 0, nil // it begins no span
 	}
-	c.extend(c.here.Other(), e, codec.Encode(e))
+	rc.logs.extend(c, c.here.Other(), e, codec.Encode(e))
 }
 
 // abandonReseed lets the shard go on with what it had before the re-seed. It returns what is given up.
-func (c *change) abandonReseed(incarnation uint64) *pb.LossWindow {
-	c.dropStaged()
+func (rc *recovery) abandonReseed(c *change, incarnation uint64) *pb.LossWindow {
+	rc.banks.dropStaged(c)
 	a, other := c.account, c.here.Other()
 	a.Incarnation, a.Cut = incarnation, a.Inbox.End
-	return &pb.LossWindow{Log: pb.LogName(other, c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: c.lastWritten(other), ToUnixMs: c.unixMs}
+	return &pb.LossWindow{Log: pb.LogName(other, c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: rc.logs.lastWritten(c, other), ToUnixMs: c.unixMs}
 }
 
 func (c *change) takeover(term uint64) *takeoverRecord {
@@ -185,7 +185,7 @@ func (c *change) takeover(term uint64) *takeoverRecord {
 }
 
 // recordLoss keeps the loss window of an entry that opens a term.
-func (c *change) recordLoss(e *shardpb.Entry) {
+func (l *ledger) recordLoss(c *change, e *shardpb.Entry) {
 	if t := c.takeover(e.Term); t != nil && e.Loss != nil {
 		t.Loss, c.restated = &pb.LossWindow{}, true
 		c.check(t.Loss.UnmarshalVT(codec.Encode(e.Loss)))

@@ -5,8 +5,16 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// resolver decides the ledger's items, on an operator's order or by itself, and appends each decision to the outbox.
+type resolver struct {
+	ledger    *ledger
+	outbox    *outboxWriter
+	committer *committer
+	handovers *handoverWriter
+}
+
 // resolve replays or discards an item of the ledger. Asking again for what was done writes nothing.
-func (c *change) resolve(r *shardpb.Resolve) Result {
+func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
 	if e := Unwritable(c.account); e != nil {
 		return refused(e)
 	}
@@ -20,9 +28,9 @@ func (c *change) resolve(r *shardpb.Resolve) Result {
 	}
 	switch {
 	case item.State == open && r.Request.Discard:
-		c.discard(item, r.Actor)
+		rs.discard(c, item, r.Actor)
 	case item.State == open:
-		if e := c.replay(name, item, r); e != nil {
+		if e := rs.replay(c, name, item, r); e != nil {
 			return refused(e)
 		}
 	case item.State != superseded && r.Request.Discard != (item.State == discarded):
@@ -49,13 +57,13 @@ func NoSuchItem() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the ledger has no write with that id; GET /v1/stranded lists them")
 }
 
-func (c *change) close(r *shardpb.Resolution) {
-	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: []*shardpb.Resolution{r}})
+func (rs *resolver) close(c *change, r *shardpb.Resolution) {
+	rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: []*shardpb.Resolution{r}})
 }
 
 // replay makes a stranded write again, under its own idempotency key, so that the replay and the
 // client's retry are between them applied once.
-func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
+func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
 	judge := c.judge
 	if r.Request.Force {
 		judge = judgeRetry // whatever the records hold would be overridden, so they need not be read
@@ -63,7 +71,7 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	w, v := item.Write, judge(item, c)
 	switch {
 	case v.made:
-		c.close(&shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
+		rs.close(c, &shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
 		return nil
 	case c.discardedOriginal(item) != nil:
 		return errAlready(discarded)
@@ -72,22 +80,22 @@ func (c *change) replay(name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb
 	case v.conflict != noConflict && !r.Request.Force:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
 	case isCreation(item):
-		c.replayCreation(name, item, r.Actor)
+		rs.replayCreation(c, name, item, r.Actor)
 		return nil
 	}
 	c.loadOps(item)
 	for _, op := range w.Ops {
 		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
 	}
-	before, e := c.overwritten(w.Tenant, w.Ops, nil)
+	before, e := rs.committer.overwritten(c, w.Tenant, w.Ops, nil)
 	if e != nil {
 		return e
 	}
-	added, e := c.withinQuota(w.Tenant, w.Ops, before)
+	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil {
 		return e
 	}
-	c.write(&shardpb.Entry{
+	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint,
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1}},
 	}, before, added)

@@ -10,7 +10,7 @@ import (
 
 // tick ages the shard and drops what has outlived its use. A shard's age is the sum of what its
 // leaders' monotonic clocks saw, which errs only toward keeping things, whatever the calendar does.
-func (c *change) tick(t *shardpb.Tick) {
+func (ap *applier) tick(c *change, t *shardpb.Tick) {
 	a, state := c.account, c.state
 	if t.Term != a.Term || !a.Readable() {
 		return
@@ -30,22 +30,22 @@ func (c *change) tick(t *shardpb.Tick) {
 	}
 
 	state.OwedBytes += t.OwedBytes
-	c.deliver(t.Term, t.Delivered)
-	c.dropUndos()
-	c.endWatches()
+	ap.undos.deliver(c, t.Term, t.Delivered)
+	ap.undos.dropUndos(c)
+	ap.ledger.endWatches(c)
 	if oldest := state.Milestones[0]; expired(oldest) {
-		c.trim(c.here, min(oldest.OutboxEnd, c.unneeded()))
-		c.trim(c.here.Other(), oldest.InboxEnd)
+		ap.logs.trim(c, c.here, min(oldest.OutboxEnd, ap.undos.unneeded(c)))
+		ap.logs.trim(c, c.here.Other(), oldest.InboxEnd)
 	}
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
-		c.raiseUndoFloor(a.Outbox.End)
-		c.dropUndos()
-		c.trim(c.here, a.Outbox.End)
+		ap.undos.raiseUndoFloor(c, a.Outbox.End)
+		ap.undos.dropUndos(c)
+		ap.logs.trim(c, c.here, a.Outbox.End)
 	}
 
 	if t.OutboxLost {
-		c.abandonOutbox()
+		ap.logs.abandonOutbox(c)
 	}
 
 	// Receipts do not expire while stranded writes are yet to be matched with their retries.
@@ -56,9 +56,9 @@ func (c *change) tick(t *shardpb.Tick) {
 }
 
 // trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
-func (c *change) trim(origin pb.Region, through uint64) {
+func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
 	if log := c.account.Log(origin); through > log.Trimmed && c.holes == nil {
-		c.drop(c.log(origin), log.Trimmed, through)
+		l.drop(c, c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}
 }

@@ -22,7 +22,7 @@ const mostRoomBytes = 128 << 20
 func HandoverBytes(name string) int { return 6*len(name) + 640 }
 
 // takeRoom counts a new tenant against its creator, or refuses it.
-func (c *change) takeRoom(r *shardpb.Create) *pb.Error {
+func (w *handoverWriter) takeRoom(c *change, r *shardpb.Create) *pb.Error {
 	if r.RoomBytes == 0 {
 		return nil
 	}

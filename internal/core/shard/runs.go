@@ -152,15 +152,20 @@ type tail struct {
 // tails are those of a shard's three series. All are stored by the end of a change.
 type tails struct{ outbox, inbox, undo tail }
 
-func (c *change) add(t *tail, offset uint64, item []byte) {
+// logStore stores the outbox, the inbox and the undos in runs, and trims them.
+type logStore struct {
+	tails tails
+}
+
+func (l *logStore) add(c *change, t *tail, offset uint64, item []byte) {
 	if offset != t.last+1 || len(t.bytes)+len(item) > runBytes {
-		c.storeRun(t)
+		l.storeRun(c, t)
 	}
 	c.written += len(item)
 	t.last, t.bytes = offset, append(binary.AppendUvarint(t.bytes, uint64(len(item))), item...)
 }
 
-func (c *change) storeRun(t *tail) {
+func (l *logStore) storeRun(c *change, t *tail) {
 	if len(t.bytes) > 0 {
 		c.set(t.series.key(t.last), t.bytes)
 	}
@@ -170,15 +175,15 @@ func (c *change) storeRun(t *tail) {
 }
 
 // storeRuns must come before a change reads a series, or drops from one.
-func (c *change) storeRuns() {
-	t := &c.tails
-	c.storeRun(&t.outbox)
-	c.storeRun(&t.inbox)
-	c.storeRun(&t.undo)
+func (l *logStore) storeRuns(c *change) {
+	t := &l.tails
+	l.storeRun(c, &t.outbox)
+	l.storeRun(c, &t.inbox)
+	l.storeRun(c, &t.undo)
 }
 
 // drop removes the runs that end after one offset and no later than another.
-func (c *change) drop(from series, after, through uint64) {
-	c.storeRuns()
+func (l *logStore) drop(c *change, from series, after, through uint64) {
+	l.storeRuns(c)
 	c.deleteRange(from.key(after+1), from.key(through+1))
 }

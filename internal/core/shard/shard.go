@@ -42,6 +42,7 @@ type Shard struct {
 	census   census
 	receipts *sieve
 	work     workspace
+	applier  applier
 
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick

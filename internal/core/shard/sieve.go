@@ -101,7 +101,7 @@ func (s *sieve) dropBefore(generation uint32) {
 
 func (s *Shard) rebuildSieves() {
 	s.receipts = s.sift(tableReceipts, (*sieve).addKey)
-	s.work.sieve, s.work.filed = s.receipts, s.sift(tableNamesakes, siftNamesakes)
+	s.work.sieve, s.applier.ledger.filed = s.receipts, s.sift(tableNamesakes, siftNamesakes)
 }
 
 // sift makes a sieve of a table, off the loop. Until that is done, it lets every key through.

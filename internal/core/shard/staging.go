@@ -19,14 +19,14 @@ import (
 // The spare bank is empty unless the phase is PHASE_SEEDING.
 
 // seed stages a piece of the ruler's snapshot. A snapshot that breaks off is followed by a new one.
-func (c *change) seed(s *shardpb.Seed) Result {
+func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	a, state := c.account, c.state
 	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || !wellFormed(s) ||
 		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
 		return refusedBatch("it is not the next piece of the snapshot")
 	}
 	if s.Piece == 0 {
-		c.dropStaged()
+		rc.banks.dropStaged(c)
 	}
 	a.Phase, state.Snapshot, state.NextPiece, c.restated = ownership.Phase_PHASE_SEEDING, s.Snapshot, s.Piece+1, true
 	spare := c.otherBank()
@@ -36,14 +36,14 @@ func (c *change) seed(s *shardpb.Seed) Result {
 	switch {
 	case s.State == nil:
 	case a.SalvagedBy(s.State.Account):
-		if c.adopt(s.State.CloneVT()); s.Dictionary != nil {
+		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
 			c.keepDictionary(s.Dictionary)
 		}
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.
 		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.
-		c.dropStaged()
-		c.beginReseed(s.State.Account)
+		rc.banks.dropStaged(c)
+		rc.beginReseed(c, s.State.Account)
 	}
 	return Result{}
 }
@@ -52,15 +52,21 @@ func wellFormed(s *shardpb.Seed) bool {
 	return len(s.Keys) == len(s.Values) && !slices.ContainsFunc(s.Keys, func(key []byte) bool { return !isPortable(key) })
 }
 
+// banks opens, switches and clears the shard's two banks of keys: the one in use, and the one in which a re-seed is staged.
+type banks struct {
+	logs   *logStore
+	ledger *ledger
+}
+
 // abandonSnapshot frees the disk that a broken transfer took.
-func (c *change) abandonSnapshot(id uint64) {
+func (bs *banks) abandonSnapshot(c *change, id uint64) {
 	if id == c.state.Snapshot {
-		c.dropStaged()
+		bs.dropStaged(c)
 	}
 }
 
 // dropStaged deletes the pieces that have come, if there are any, which leaves the shard as it was before the first.
-func (c *change) dropStaged() {
+func (bs *banks) dropStaged(c *change) {
 	if a := c.account; a.Phase == ownership.Phase_PHASE_SEEDING {
 		c.deleteRange(c.otherBank().span())
 		a.Phase, c.state.NextPiece, c.restated = ownership.Phase_PHASE_SALVAGING, 0, true
@@ -68,13 +74,13 @@ func (c *change) dropStaged() {
 }
 
 // switchBank puts the staged keys in use, and deletes the old ones with all that described them.
-func (c *change) switchBank() {
-	c.storeRuns()
+func (bs *banks) switchBank(c *change) {
+	bs.logs.storeRuns(c)
 	c.deleteRange(c.span())
 	state := c.state
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
 	c.switched, c.drafts = true, nil
-	c.openBank()
+	bs.openBank(c)
 
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, c.account.SalvagedAt, c.account.IrreversibleAt = 0, 0, 0, 0
@@ -83,28 +89,28 @@ func (c *change) switchBank() {
 
 // adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
 // incarnation because it may have been longer before.
-func (c *change) adopt(ruler *shardpb.State) {
+func (rc *recovery) adopt(c *change, ruler *shardpb.State) {
 	if c.account.Damaged {
-		c.keepDictionaries()
+		rc.banks.keepDictionaries(c)
 	}
-	c.switchBank()
+	rc.banks.switchBank(c)
 	a, state := c.account, c.state
 	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
 	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
-		c.drop(c.log(origin), 0, a.Log(origin).Trimmed)
+		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
-	c.confirm()
+	rc.confirm(c)
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = ruler.StrandedOpen, ruler.CreationsOpen, ruler.StrandedStates
 	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
-	c.reviewWatches()
+	rc.ledger.reviewWatches(c)
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {
 		if loss.Log == pb.LogName(c.here, c.shard.ID) {
-			loss.FromUnixMs = c.lastWritten(c.here)
+			loss.FromUnixMs = rc.logs.lastWritten(c, c.here)
 		}
 		loss.ToUnixMs = c.takeover(a.Term).GetUnixMs()
 	}
-	c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
+	rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
 }

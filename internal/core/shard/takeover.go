@@ -14,8 +14,21 @@ type takeoverRecord = shardpb.TakeoverRecord
 // reasonReseed is the reason of a takeover of one shard that found it had lost data.
 const reasonReseed = "reseed"
 
+// recovery takes the shard through what follows a failure: a restart, a takeover, the rejoin or re-seed after one, and
+// the replay of a reassembled replica's log.
+type recovery struct {
+	logs     *logStore
+	undos    *undoLog
+	ledger   *ledger
+	losses   *lossLog
+	banks    *banks
+	effects  *effects
+	outbox   *outboxWriter
+	resolver *resolver
+}
+
 // restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
-func (c *change) restart(r replica.Restart) {
+func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another copy
 	c.account.Incarnation = r.Nonce
 	if a := c.account; r.Whole {
@@ -24,28 +37,28 @@ func (c *change) restart(r replica.Restart) {
 	}
 	c.restated = true
 	if r.Lossy {
-		c.noteRestartLoss(r.Nonce)
+		rc.losses.noteRestartLoss(c, r.Nonce)
 	}
 }
 
 // announceRestart ends the old incarnation in the log, so that both regions can tell its lost tokens.
-func (c *change) announceRestart() {
-	if c.account.Writable() && c.spanEnded() {
-		c.append(&shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})
+func (o *outboxWriter) announceRestart(c *change) {
+	if c.account.Writable() && o.spanEnded(c) {
+		o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})
 	}
 }
 
-func (c *change) vouch(v *shardpb.Vouch) {
+func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 	switch a := c.account; {
 	case v.Incarnation != a.Incarnation || a.Phase > ownership.Phase_PHASE_UNDOING:
 	case a.Proved:
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
 	default:
-		c.confirm()
+		rc.confirm(c)
 	}
 }
 
-func (c *change) confirm() {
+func (rc *recovery) confirm(c *change) {
 	a := c.account
 	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
 }
@@ -60,34 +73,34 @@ func Judge(a *ownership.Account, m *shardpb.Meet) ownership.Verdict {
 
 // meet acts on the twin's account. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
-func (c *change) meet(m *shardpb.Meet) {
+func (rc *recovery) meet(c *change, m *shardpb.Meet) {
 	a, twin := c.account, m.Twin
-	c.storeUndos() // for a rejoin or a salvage, during which there are no new ones
+	rc.undos.storeUndos(c) // for a rejoin or a salvage, during which there are no new ones
 	verdict := Judge(a, m)
 	if verdict != ownership.CarryOn {
-		c.dropStaged()
+		rc.banks.dropStaged(c)
 	}
 	switch verdict {
 	case ownership.CarryOn:
 		return
 	case ownership.Confirm:
-		c.confirm()
+		rc.confirm(c)
 		a.MayHaveShown = twin.Outbox.End
 	case ownership.Rejoin:
 		a.Term, a.Cut, a.Phase = twin.Term, twin.Cut, ownership.Phase_PHASE_UNDOING
 		a.Outbox.StrandPast(twin.Cut, ownership.Term(twin.Term))
 	case ownership.Reseed:
-		c.beginReseed(twin)
+		rc.beginReseed(c, twin)
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
 	case ownership.TakeOver:
-		c.takeOver(ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed, nil)
+		rc.takeOver(c, ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed, nil)
 	}
 	c.restated = true
 }
 
 // takeOverRegion is this shard's part of the directory's decision.
-func (c *change) takeOverRegion(t *shardpb.Takeover) {
+func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	a, term := c.account, ownership.Term(t.Term)
 	vouched := t.VouchedIncarnation != 0 && a.AwaitsSeed()
 	if t.Term <= a.Term || !a.MayTakeOver() && !vouched {
@@ -99,31 +112,31 @@ func (c *change) takeOverRegion(t *shardpb.Takeover) {
 	a.TakeoverId = t.Id
 	var loss *pb.LossWindow
 	if vouched {
-		loss = c.abandonReseed(t.VouchedIncarnation)
+		loss = rc.abandonReseed(c, t.VouchedIncarnation)
 	}
 	if was := ownership.Term(a.Term); was.Round() > 0 && was.Ruler() != c.here {
 		// It was re-seeded, and may have taken over in this very term before it lost its disks. The
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
 	}
-	c.takeOver(term, t.Reason, loss)
+	rc.takeOver(c, term, t.Reason, loss)
 }
 
 // takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
-func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindow) {
+func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow) {
 	a := c.account
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used.
-	missed := c.missedTerms(term)
+	missed := rc.missedTerms(c, term)
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
 	if !a.CutOpen() {
 		a.Cut = a.Inbox.End
 	}
 	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
 	c.state.Alarm, c.state.Loss = "", nil
-	c.confirm()
+	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss, Doubts: a.Outbox.Doubts}
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
@@ -131,7 +144,7 @@ func (c *change) takeOver(term ownership.Term, reason string, loss *pb.LossWindo
 			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
 		}
 	}
-	c.append(e)
+	rc.outbox.append(c, e)
 }
 
 // countTaken counts the tenants that a takeover took from the other region, and not those of its own
@@ -141,7 +154,7 @@ func countTaken(handovers []*shardpb.Handover) uint64 {
 }
 
 // missedTerms counts the directory's terms between the last takeover that was applied here and a new one.
-func (c *change) missedTerms(term ownership.Term) uint64 {
+func (rc *recovery) missedTerms(c *change, term ownership.Term) uint64 {
 	last := ownership.FirstTerm
 	if n := len(c.state.Takeovers); n > 0 {
 		last = ownership.Term(c.state.Takeovers[n-1].Term)
@@ -166,7 +179,7 @@ func (c *change) epochsOfTakeovers() uint64 {
 	return 2*count + c.account.Outbox.Doubts*epochsPerDoubt
 }
 
-func (c *change) forgetTakeover(term uint64) {
+func (ef *effects) forgetTakeover(c *change, term uint64) {
 	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == term })
 	c.restated = true
 }

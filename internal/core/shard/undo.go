@@ -42,10 +42,10 @@ func (u *waitingUndo) abridge(here pb.Region, stored []byte) []byte {
 }
 
 // dropUndos removes the stored ones that the floor has passed.
-func (c *change) dropUndos() {
+func (ul *undoLog) dropUndos(c *change) {
 	a, state := c.account, c.state
 	if a.UndoFloor > state.UndosDropped {
-		c.drop(c.undos(), state.UndosDropped, a.UndoFloor)
+		ul.logs.drop(c, c.undos(), state.UndosDropped, a.UndoFloor)
 		state.UndosDropped = a.UndoFloor
 	}
 	// An undo refers only above the floor at its write. So once all that were made before some
@@ -109,12 +109,13 @@ func documentLeft(e *shardpb.Entry, key string) []byte {
 type unwinding struct {
 	undoReader
 	c      *change
+	logs   *logStore
 	outbox cursor
 }
 
-func (c *change) unwind() *unwinding {
-	c.storeRuns()
-	u := &unwinding{undoReader: c.undoReader(c.here), c: c, outbox: cursor{series: c.log(c.here), backward: true}}
+func (ul *undoLog) unwind(c *change) *unwinding {
+	ul.logs.storeRuns(c)
+	u := &unwinding{undoReader: c.undoReader(c.here), c: c, logs: ul.logs, outbox: cursor{series: c.log(c.here), backward: true}}
 	u.undo.backward = true
 	return u
 }
@@ -139,10 +140,10 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 
 // close stores the run that was being gone through. It has grown, and may now make several.
 func (u *unwinding) close() {
-	t := &u.c.tails.outbox
+	t := &u.logs.tails.outbox
 	first := max(u.outbox.first, u.c.account.Outbox.Trimmed+1)
 	for i, raw := range u.outbox.from(first) {
-		u.c.add(t, first+uint64(i), raw)
+		u.logs.add(u.c, t, first+uint64(i), raw)
 	}
-	u.c.storeRun(t)
+	u.logs.storeRun(u.c, t)
 }

@@ -190,8 +190,8 @@ func TestCopiesUndoAlikeWheneverTheyMadeCheckpoints(t *testing.T) {
 			b.Commit()
 		}
 		east.deliver(west, cut)
-		if east.age(cut); !early && len(east.work.waiting.undos) != records {
-			t.Fatalf("%d undos wait in the late copy, so the two might be alike in any case", len(east.work.waiting.undos))
+		if east.age(cut); !early && len(east.applier.undos.waiting.undos) != records {
+			t.Fatalf("%d undos wait in the late copy, so the two might be alike in any case", len(east.applier.undos.waiting.undos))
 		}
 		west.takeOver()
 		steps = append(steps, east.rejoin(west))

@@ -33,33 +33,33 @@ func (s *source) watchOf(tenant string) *shardpb.Watch {
 	return w
 }
 
-func (c *change) editWatch(tenant string, edit func(*shardpb.Watch)) {
+func (l *ledger) editWatch(c *change, tenant string, edit func(*shardpb.Watch)) {
 	w := c.watchOf(tenant)
 	edit(w)
 	c.set(c.named(tableWatches, tenant), codec.Encode(w))
 	if w.Open == 0 || !c.state.Watching {
-		c.reviewWatches()
+		l.reviewWatches(c)
 	}
 }
 
 // reviewWatches has a later tick end the watches that are no longer needed.
-func (c *change) reviewWatches() {
+func (l *ledger) reviewWatches(c *change) {
 	c.state.Watching, c.state.ReviewWatchesAt, c.restated = true, new(c.account.Outbox.End), true
 }
 
 // watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
-func (c *change) watchTenants(term uint64) {
+func (l *ledger) watchTenants(c *change, term uint64) {
 	for _, t := range c.allTenants() {
-		c.editWatch(t.name, func(w *shardpb.Watch) {
+		l.editWatch(c, t.name, func(w *shardpb.Watch) {
 			w.Periods = append(w.Periods, &shardpb.WatchPeriod{Term: term, AfterSeq: t.seq})
 		})
 	}
 }
 
 // unwatchTenants is the inverse of watchTenants.
-func (c *change) unwatchTenants(term uint64) {
+func (l *ledger) unwatchTenants(c *change, term uint64) {
 	for _, t := range c.allTenants() {
-		c.editWatch(t.name, func(w *shardpb.Watch) {
+		l.editWatch(c, t.name, func(w *shardpb.Watch) {
 			w.Periods = slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term == term })
 		})
 	}
@@ -67,9 +67,9 @@ func (c *change) unwatchTenants(term uint64) {
 
 // watchItem counts a new item of the ledger. The result does not depend on the order of filing, which
 // is newest first in the deposed region and oldest first in the survivor.
-func (c *change) watchItem(name []byte, item *shardpb.Item) {
+func (l *ledger) watchItem(c *change, name []byte, item *shardpb.Item) {
 	e := item.Write
-	c.editWatch(e.Tenant, func(w *shardpb.Watch) {
+	l.editWatch(c, e.Tenant, func(w *shardpb.Watch) {
 		w.Open++
 		if isCreation(item) {
 			i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
@@ -85,20 +85,20 @@ func (c *change) watchItem(name []byte, item *shardpb.Item) {
 }
 
 // watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.
-func (c *change) watchCreated(tenant string, term ownership.Term) {
+func (l *ledger) watchCreated(c *change, tenant string, term ownership.Term) {
 	if c.state.Watching && (c.account.CutOpen() || c.watchOf(tenant).Open > 0) {
-		c.editWatch(tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
+		l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
 	}
 }
 
 // unwatchCreated is the inverse of watchCreated.
-func (c *change) unwatchCreated(tenant string) {
-	c.editWatch(tenant, func(w *shardpb.Watch) { w.Periods = nil })
+func (l *ledger) unwatchCreated(c *change, tenant string) {
+	l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = nil })
 }
 
 // keepTombstones records a write's deletes, if its tenant is watched.
-func (c *change) keepTombstones(e *shardpb.Entry) {
-	if keys, period := c.countDeletes(e, 1); period != nil && period.Deletes <= mostTombstones {
+func (l *ledger) keepTombstones(c *change, e *shardpb.Entry) {
+	if keys, period := l.countDeletes(c, e, 1); period != nil && period.Deletes <= mostTombstones {
 		for _, key := range keys {
 			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
 		}
@@ -106,8 +106,8 @@ func (c *change) keepTombstones(e *shardpb.Entry) {
 }
 
 // dropTombstones is the inverse of keepTombstones.
-func (c *change) dropTombstones(e *shardpb.Entry) {
-	keys, _ := c.countDeletes(e, -1)
+func (l *ledger) dropTombstones(c *change, e *shardpb.Entry) {
+	keys, _ := l.countDeletes(c, e, -1)
 	for _, key := range keys {
 		c.delete(c.tombstone(e.Tenant, key, e.Seq))
 	}
@@ -115,7 +115,7 @@ func (c *change) dropTombstones(e *shardpb.Entry) {
 
 // countDeletes adds a write's deletes to its tenant's current period, or with a sign of -1 takes them
 // off. It returns nothing if the write deletes nothing or the tenant is not watched.
-func (c *change) countDeletes(e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
+func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
 	if !c.state.Watching {
 		return nil, nil
 	}
@@ -202,7 +202,7 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 // endWatches drops all that is kept for tenants with no open item. It waits until the other region has
 // the entries that closed their items. Otherwise a takeover could strand a discard, the item would be
 // open again, and only the other region would still know what was deleted.
-func (c *change) endWatches() {
+func (l *ledger) endWatches(c *change) {
 	a, state := c.account, c.state
 	if state.ReviewWatchesAt == nil || *state.ReviewWatchesAt > a.UndoFloor || a.CutOpen() || a.CatchingUp() {
 		return

@@ -22,14 +22,9 @@ type workspace struct {
 	// handoverBytes is the sum over the tenants. Creations are judged by it, so it follows each command, wherever a batch ends.
 	handoverBytes int
 
-	tails tails
-	room  [2 << 10]byte // see scratch
-
-	waiting   waiting
-	unsettled bool // the store lacks some undo, or the floor
+	room [2 << 10]byte // see scratch
 
 	sieve *sieve // of receipts
-	filed *sieve // of namesakes
 
 	holes *replica.Holes // see reassembled.go
 
@@ -39,6 +34,7 @@ type workspace struct {
 // Load implements replica.StateMachine, as does Loaded.
 func (s *Shard) Load() error {
 	s.work = workspace{state: &shardpb.State{}}
+	s.applier.reset()
 	c := s.change(storage.Batch{})
 	c.from = s.group.Store()
 	stored := c.load(c.stateKey(), c.state)
@@ -46,11 +42,11 @@ func (s *Shard) Load() error {
 		c.state.Account = ownership.NewAccount(s.region)
 	}
 	c.account = c.state.Account
-	c.openBank()
+	s.applier.banks.openBank(c)
 	holes, err := s.group.Holes()
 	c.check(err)
 	if c.holes = holes; holes != nil && c.err == nil {
-		c.beginReplay(!stored)
+		s.applier.recovery.beginReplay(c, !stored)
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := c.state.Account.Log(origin)
@@ -97,10 +93,10 @@ func (s *Shard) bank(state *shardpb.State) keys {
 
 // openBank turns to the bank that the state names, and reads its tenants. The Bloom filters let every key through
 // until the loop has had them rebuilt.
-func (c *change) openBank() {
+func (bs *banks) openBank(c *change) {
 	c.keys = c.shard.bank(c.state)
-	c.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
-	c.sieve, c.filed = &sieve{partial: true}, &sieve{partial: true}
+	bs.logs.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
+	c.sieve, bs.ledger.filed = &sieve{partial: true}, &sieve{partial: true}
 	c.loadTenants()
 }
 
