@@ -13,5 +13,6 @@
 //   - An offset of the outbox is not reused within an incarnation. A stranded entry stays where it
 //     is, flagged, and crosses the link like any other.
 //
-// Commands apply on a worker. Reads run on any goroutine, against the store and a published view.
+// Commands apply on a worker, through the parts that the applier lists (apply.go).
+// Reads run on any goroutine, against the store and a published view.
 package shard

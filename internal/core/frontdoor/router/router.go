@@ -6,6 +6,9 @@
 //
 // Only the node where a request entered the region retries it. Any other serves it or declines, so
 // no request travels in circles, and none waits longer than the node that must answer it.
+//
+// Router takes requests in and makes each a job. The dispatcher (job.go) hands the job's steps to the writer (write.go), the
+// reader (read.go) or the order runner (order.go). What they cannot serve on this node, the relay (pass.go) takes to another.
 package router
 
 import (
