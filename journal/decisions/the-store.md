@@ -25,7 +25,7 @@ We did not measure these one by one.
 ## Alone
 
 `go test ./internal/system/btree -run '^$' -bench Shapes/orders -benchtime 1x -scale 0.2 -churn 0.15` at `225c0cc`, and likewise for each shape and for
-`internal/core/storage/engine/lsm` and `segments`. The ranges are of six runs at `5753c7e`, with all fifteen processes side by side on an otherwise idle 32-core machine, two
+`internal/core/engine/lsm` and `segments`. The ranges are of six runs at `5753c7e`, with all fifteen processes side by side on an otherwise idle 32-core machine, two
 threads each. CPU is in µs, with no skew and no cache of records. A write includes its log entry, its idempotency record and the read of its old version.
 
 | Shape | Engine | Get | List of 20 | Backward | Write | Bytes a write | Disk, MiB | Resident, MiB |
