@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -58,11 +59,15 @@ func (c *cluster) healsItself() {
 	c.eventually("no damage is left", c.undamaged)
 }
 
+func ofShardZero(name string) bool {
+	return strings.HasPrefix(name, "0-") || name == "MANIFEST-0" || name == "MANIFEST-0.mirror"
+}
+
 func (c *cluster) spoilShardZero(n *node, damage func(name string, data []byte)) {
 	c.Helper()
 	names, _ := n.disk.List(storeFolder)
 	for _, name := range names {
-		if strings.HasPrefix(name, "0-") || name == "MANIFEST-0" || name == "MANIFEST-0.mirror" {
+		if ofShardZero(name) {
 			if err := n.disk.Spoil(storeFolder+name, func(data []byte) { damage(name, data) }); err != nil {
 				c.Fatal(err)
 			}
@@ -373,31 +378,107 @@ func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionOnOldDisks(t *testing.T)
 	}
 }
 
-// West forgets a write whose entry East has trimmed, just after it has told East that it has that.
-func TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten(t *testing.T) {
+// forgetsAfterTheSurrender has West return on old disks just after East has given way, and returns West's current disks.
+// West then lacks a put, a delete and a new tenant, whose entries East has trimmed.
+func (c *cluster) forgetsAfterTheSurrender(spoil func(*cluster), wait func()) (current []*memfs.FS) {
+	c.Helper()
+	old := c.disks(west)
+	c.putEach("f")
+	c.must(east, put("acme", "a", "", ""))
+	c.must(east, creation("newco", east))
+	c.checkpoint()
+	c.checkpoint()
+	spoil(c)
+	c.start(east)
+	wait()
+	current = c.disks(west)
+	c.restartWith(west, old)
+	c.checkpoint()
+	if response := c.do(east, get("acme", "a", "")); response.GetError() == nil {
+		c.Fatalf("East has given up its keys, and the deleted record is back: %v", response)
+	}
+	if !c.hasAlarm(east, "1 shards are being re-seeded from west") {
+		c.Fatal("no alarm says that the shard waits")
+	}
+	return current
+}
+
+func TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets(t *testing.T) {
 	for name, spoil := range unloadable {
 		t.Run(name, func(t *testing.T) {
 			c := stockedWithBadIndexes(t)
-			old := c.disks(west)
-			c.putEach("f")
-			c.checkpoint()
-			c.checkpoint()
-			spoil(c)
-			c.start(east)
-			c.awaitSurrender()
-			c.restartWith(west, old)
+			current := c.forgetsAfterTheSurrender(spoil, c.awaitSurrender)
+			if response := c.do(west, get("acme", "a", "")); response.GetError() == nil {
+				t.Fatalf("West has taken over, and the deleted record is back: %v", response)
+			}
+			c.restartWith(west, current)
 			c.healsItself()
-			equal(c, "the number of stranded writes", len(c.filed()), 1)
+			for _, region := range []pb.Region{east, west} {
+				c.readsEverywhere(region, "f", scrambled("new f"))
+				c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "a", ""))
+				equal(c, "the home of the new tenant", c.tenant(region, "newco").Home, east)
+			}
 		})
 	}
+}
+
+func TestAShardThatIsBeingReseededKeepsAllIfTheOtherRegionThenForgets(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	current := c.forgetsAfterTheSurrender(unloadable["without its state"], func() {
+		c.awaitEast(func(a *ownership.Account) bool { return a.Phase == ownership.Phase_PHASE_SALVAGING })
+	})
+	c.restartWith(west, current)
+	c.healsItself()
+	c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "a", ""))
+}
+
+// The operator follows docs/runbooks/damaged-data.md.
+func TestAnOperatorCanGiveUpAShardWhoseWritesTheOtherRegionHasForgotten(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	c.pushOutOfTheRaftLog()
+	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		names, _ := n.disk.List(storeFolder)
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !ofShardZero(name) }) {
+			if err := n.disk.Remove(storeFolder + name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.start(east)
+	c.healsItself()
+}
+
+// The dictionary is in no log, and no write that needs it has crossed the link or is in a checkpoint.
+func TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach(t *testing.T) {
+	c := oneShard(t)
+	document := c.adoptDictionary()
+	for range fillers {
+		c.must(east, put("acme", strings.Repeat("k", 200), "", ""))
+	}
+	c.checkpoint()
+	c.cut()
+	c.must(east, put("acme", "a", document, ""))
+	sound := c.disks(east)
+	c.spoilManifests()
+	c.start(east)
+	c.heal()
+	c.keepsAll(sound)
+	c.readsEverywhere(west, "a", document)
 }
 
 // awaitSurrender returns as soon as a replica of East has applied the marker of a reassembly.
 func (c *cluster) awaitSurrender() {
 	c.Helper()
+	c.awaitEast(func(a *ownership.Account) bool { return a.Damaged })
+}
+
+func (c *cluster) awaitEast(reached func(*ownership.Account) bool) {
+	c.Helper()
 	gaveWay := func(n *node) bool {
 		for s := range n.core.Copies {
-			return s.Account().Damaged
+			return reached(s.Account())
 		}
 		return false
 	}

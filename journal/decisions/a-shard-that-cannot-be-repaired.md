@@ -29,6 +29,22 @@ replica has trimmed, and the copy must have all the later ones that it lacks, wi
 Two more rules let a re-seed pass what is lost. A salvage makes up for a lost entry from the records that name it, or from the ledger. A snapshot sends a stand-in for a lost record, so
 that the receiver refuses it and does not say that it is missing. That removed the waits in which a lost entry held up a rejoin, and a lost record held up a shard's whole outbox.
 
+## A surrender holds only while the other region has what it had
+
+That check was at first made once, before the copy. If the other region then returned on older disks, the shard handed over its records as puts and was replaced, which destroyed the only trace of a delete or a new tenant.
+
+| Way | Why not, or why |
+|---|---|
+| Compare the snapshot with the old keys, and file each missing record as a delete | A record that lay in a hole looks the same as one that was deleted, and moves and quotas would need rules of their own |
+| Stop if the other region lacks what the shard has trimmed | A shard that has lost its state does not know what it has trimmed, and entries that it has not trimmed may lie in a hole |
+| **Record the last entry of each log that the other region was counted on to have, and stop if it lacks either** | It is the same check at every later step, and both regions can make it |
+
+We built only the last (`LetDownBy` in `shard/ownership/account.go`). The other region does not take over, so it serves no record that was deleted, and if its right disks come back nothing is lost. The price is that the puts
+no longer reach the ledger by themselves: the shard waits for an operator, exactly as it would have if the old disks had come a few seconds earlier.
+
+The check also overlooked a dictionary that was in the checkpoint but had yet to be used, so the first writes that needed it, which were only in the Raft log, could not be read. The summary now names such a dictionary,
+and the copy must have it. `go test ./internal/core -run 'ThenForgets|CanGiveUp|DictionaryOfAnUnsent'` tells the stories, which all failed before.
+
 ## The exact merge
 
 | Way to make it exact | Why not, or why |
@@ -83,10 +99,10 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - **A shard still stops, and keeps all that it has, if it cannot be merged and cannot safely give way.** A merge fails if some key is lost at every replica, even one value. It also fails if the checkpoints differ and each
   older replica's lost page is needed by an entry between them, which is likely for a page that is written often. Replicas that all still serve under steady writes rarely have checkpoints at one index.
 - It stops for an unsent write that no index locates even if the Raft log still has that write, since the summary does not say how far back the log reaches. Reading the segments without their index would end most such stops.
-- If the other region loses its disks between the surrender and the snapshot, each shard waits for the other. The reassembled state is inexact, so it may not be served. If that region returns on older disks in those seconds,
-  the records that it has forgotten go to the ledger as puts, without the deletes and the creations.
+- If the other region loses its disks between the surrender and the snapshot, or returns on older ones, the shard stops and keeps all that it has. The reassembled state is inexact, so it may not be served, and no command reads it.
+  A shard whose Raft log has never been trimmed cannot then be emptied by moving its files aside, since it applies that log again and stops at the marker.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
-- A write that is only in the Raft log is lost if its dictionary has not crossed the link, and is lost with the index on all three. With both manifests gone, the leader keeps its segments in a folder that nothing reads.
+- It also stops if no index locates a dictionary that no entry has carried yet, whether or not a write needs that dictionary. With both manifests gone, a leader that does give way keeps its segments in a folder that nothing reads.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Its item is marked `incomplete`.
   The simulator's checker makes no allowance for that, so it fails about one run in 300 of those in which a region returns to old disks and the newest is then ruined.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.

@@ -117,3 +117,5 @@ So the history keeps each list of losses that it has seen, and a loss excuses no
 - What one start cannot read at the end of the log is rescued only if a later start reads it before its segment is trimmed.
 - A replica that was away while an operator vouched for the others is erased when it returns. The writes that are still in its log are then filed, if the group lacks them. Those that its log had trimmed are not.
   Nor are those of a term whose number the group has used again, or any if its disk has no room for both its store and the snapshot.
+  An acknowledged write can be among them only if the operator's word was false. Every such write is on two of the three disks, so if the two that were vouched for are current, one of them has it, and the third is not erased until
+  both have caught up (`judgeLeftOut`). If the word was false, the write is lost unless it had crossed the link, and [the runbook](../../docs/runbooks/disk-lost.md) says to copy the returning node's folder first.

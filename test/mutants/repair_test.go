@@ -163,9 +163,14 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
 	},
 	{
-		"repair: hand over only what a damaged shard has not trimmed",
-		[]edit{{"shard/reseed.go", "inboxCommon; !a.Damaged {", "inboxCommon; true {"}},
-		catcher{"internal/core", "TestAStoppedShardHandsOverTheRecordsThatTheOtherRegionHasForgotten"},
+		"repair: go on giving way to a region that has since forgotten entries",
+		[]edit{{"shard/ownership/account.go", "(!kept || a.trimmedPast(peer))", "(!kept && false)"}},
+		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
+	},
+	{
+		"repair: give way without a dictionary that no entry has carried",
+		[]edit{{"shard/unsent.go", "return a.UnsentDictionary != 0 &&", "return false &&"}},
+		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
 	},
 	{
 		"repair: undo a write over a lost record",

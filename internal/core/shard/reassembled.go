@@ -94,6 +94,8 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 	rc.banks.dropStaged(c)
 	a := c.account
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
+	a.Entrusted = &ownership.Entrusted{}
+	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
 	if c.state.Replay.StateLost { // The spare bank must be empty.
 		c.deleteRange(c.otherBank().span())
 	}

@@ -30,10 +30,8 @@ func (rc *recovery) beginReseed(c *change, ruler *ownership.Account) {
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
 	}
 	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
-	if c.state.Common, c.state.InboxCommon = common, inboxCommon; !a.Damaged {
-		// Any other shard would have kept its place if the ruler lacked what it has trimmed. A damaged one hands over the records.
-		c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
-	}
+	// The shard would have kept its keys if they were the only copy of what it has trimmed.
+	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
 }
 
 // ReadSalvage returns entries of a log from an offset on, as the ruler needs them. It blocks,

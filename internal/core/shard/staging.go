@@ -35,6 +35,8 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	}
 	switch {
 	case s.State == nil:
+	case a.LetDownBy(s.State.Account):
+		rc.banks.dropStaged(c)
 	case a.SalvagedBy(s.State.Account):
 		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
 			c.keepDictionary(s.Dictionary)
@@ -100,6 +102,7 @@ func (rc *recovery) adopt(c *change, ruler *shardpb.State) {
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
+	a.Entrusted = nil
 	rc.confirm(c)
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = ruler.StrandedOpen, ruler.CreationsOpen, ruler.StrandedStates
 	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration

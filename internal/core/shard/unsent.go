@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -15,7 +16,11 @@ func (s *Shard) Summary() []byte {
 	if s.state.Replay != nil || s.Account().Damaged {
 		return nil
 	}
-	return codec.Encode(s.Account().Summary())
+	summary := s.Account().Summary()
+	if !slices.Contains(s.state.SentDictionaries, s.state.Dictionary) {
+		summary.UnsentDictionary = s.state.Dictionary
+	}
+	return codec.Encode(summary)
 }
 
 type offsetRange struct{ first, last uint64 }
@@ -27,11 +32,14 @@ type unsentEntries struct {
 	missing      map[table]*offsetRange
 	dictionaries map[compression.ID]bool
 	unreadable   bool
+	summaries    []*ownership.Account
+	entrusted    []byte
 }
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The accounts are their summaries.
 func Unsent(id replica.GroupID, peer *ownership.Account, summaries []*ownership.Account) replica.Checklist {
 	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
+	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))
 	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
 		for _, a := range summaries {
 			first, last := a.Log(origin).Common(peer.Log(origin))+1, a.Log(origin).End
@@ -70,4 +78,12 @@ func (u *unsentEntries) See(key, value []byte) {
 	}
 }
 
-func (u *unsentEntries) Complete() bool { return len(u.missing) == 0 && !u.unreadable }
+// Complete also demands a dictionary that no entry has carried yet, since the writes that are only in the Raft log may need it.
+func (u *unsentEntries) Complete() bool {
+	lacksDictionary := func(a *ownership.Account) bool {
+		return a.UnsentDictionary != 0 && !u.dictionaries[compression.ID(a.UnsentDictionary)]
+	}
+	return len(u.missing) == 0 && !u.unreadable && !slices.ContainsFunc(u.summaries, lacksDictionary)
+}
+
+func (u *unsentEntries) Entrusted() []byte { return u.entrusted }

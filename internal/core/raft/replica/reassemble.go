@@ -56,6 +56,8 @@ type Holes struct {
 	Everywhere bool
 	// Skipping is for Load or Apply to set, once the state machine skips all further proposals. They then go to its ledger (rescue.go).
 	Skipping bool
+	// Entrusted is what the Checklist returned.
+	Entrusted []byte
 }
 
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
@@ -65,7 +67,7 @@ func (g *Group) Holes() (*Holes, error) {
 		return nil, err
 	}
 	d := decoder{rest: value[1:]}
-	holes := &Holes{Everywhere: value[0] != 0}
+	holes := &Holes{Everywhere: value[0] != 0, Entrusted: d.bytes()}
 	for len(d.rest) > 0 {
 		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
 	}
@@ -87,7 +89,7 @@ func (g *Group) keepSkipped() {
 }
 
 func (h *Holes) encode() []byte {
-	b := []byte{byte(flagIf(h.Everywhere, 1))}
+	b := appendBytesField([]byte{byte(flagIf(h.Everywhere, 1))}, h.Entrusted)
 	for _, r := range h.Ranges {
 		b = appendBytesField(appendBytesField(b, r.Start), r.End)
 	}
@@ -106,6 +108,8 @@ type Checklist interface {
 	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
 	See(key, value []byte)
 	Complete() bool
+	// Entrusted describes what the copy need not have, because the other region has it. The state machine finds it in Holes.
+	Entrusted() []byte
 }
 
 func (g *Group) summarize() {
@@ -246,6 +250,7 @@ func (g *Group) reassembleFrom(donors []donor) {
 		}
 	}
 	r.unsent = g.host.config.Unsent(g.id, summaries)
+	r.holes.Entrusted = r.unsent.Entrusted()
 	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
 	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
 	g.reassembly = r

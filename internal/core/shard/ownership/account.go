@@ -59,6 +59,28 @@ func (a *Account) unfit() bool { return a.Hollow || a.Damaged || a.halfUndone() 
 // CanReseed reports whether the shard could replace its twin, and lose nothing that the twin's logs cannot hand over.
 func (a *Account) CanReseed(twin *Account) bool { return !a.unfit() && !twin.trimmedPast(a) }
 
+// Entrust returns what a shard's replicas, which have these summaries, share with the other region.
+func Entrust(peer *Account, summaries []*Account) *Entrusted {
+	e := &Entrusted{}
+	for _, a := range summaries {
+		e.OutboxOffset, e.InboxOffset = max(e.OutboxOffset, a.Outbox.Common(peer.Inbox)), max(e.InboxOffset, a.Inbox.Common(peer.Outbox))
+	}
+	e.OutboxIncarnation, e.InboxIncarnation = peer.Inbox.SpanAt(e.OutboxOffset).Incarnation, peer.Outbox.SpanAt(e.InboxOffset).Incarnation
+	return e
+}
+
+// LetDownBy reports whether a damaged shard gave way because the other region had some entries, and that region has since lost them.
+// The shard may be unable to hand those over, so it keeps its keys, and neither side goes on with the re-seed:
+//
+//  1. East deletes a record. West receives the delete, and East trims its entry.
+//  2. East is damaged on every replica, finds that West has all that it has trimmed, and gives way.
+//  3. West returns on older disks. Only the absence of the record in East still tells of the delete, and West's snapshot would bring it back.
+func (a *Account) LetDownBy(peer *Account) bool {
+	e := a.Entrusted
+	kept := peer.Inbox.Has(e.GetOutboxIncarnation(), e.GetOutboxOffset()) && peer.Outbox.Has(e.GetInboxIncarnation(), e.GetInboxOffset())
+	return a.Damaged && (!kept || a.trimmedPast(peer))
+}
+
 // Summary returns as little of the account as names each log's entries, from the last that it has trimmed to its end.
 func (a *Account) Summary() *Account {
 	summary := func(l *Log) *Log {

@@ -31,8 +31,11 @@ const (
 //	This shard                        The peer shard                          Verdict    This shard is then
 //	--------------------------------  --------------------------------------  ---------  -----------------------
 //	is undoing                        (any)                                   CarryOn    undoing
+//	is damaged (see LetDownBy)        has lost what it was counted on for     Surrender  surrendered
 //	is unfit, or has given up and     has surrendered                         Surrender  surrendered
 //	  holds less
+//	has lost what it was counted on   is damaged, and has surrendered         CarryOn    unchanged
+//	  for
 //	(any)                             has surrendered to this shard's term    TakeOver   sound, in a new round
 //	(any)                             has surrendered to another term         CarryOn    unchanged
 //	has an open takeover that must    is in no later term                     Surrender  surrendered
@@ -57,6 +60,8 @@ func (a *Account) Meet(b *Account, fresh bool) Verdict {
 	switch {
 	case a.Phase == Phase_PHASE_UNDOING:
 		return CarryOn // records left half undone would be of no use if the twin then lost its own
+	case a.LetDownBy(b):
+		return a.surrenderTo(b) // which ends a re-seed that has begun
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.meetSurrender(b)
 	case a.Term >= b.Term && a.yieldsTo(b):
@@ -110,10 +115,10 @@ func (a *Account) meetSurrender(b *Account) Verdict {
 	case a.unfit() || a.Phase >= Phase_PHASE_SURRENDERED && !a.outranks(b):
 		// A shard that awaits a snapshot has given up too, so its old records may not replace better ones.
 		return a.surrenderTo(b)
-	case b.SurrenderedTo == a.Term:
+	case b.SurrenderedTo == a.Term && !b.LetDownBy(a):
 		return TakeOver
 	default:
-		return CarryOn // a surrender that was already answered
+		return CarryOn // a surrender that was already answered, or was made to other disks than these
 	}
 }
 

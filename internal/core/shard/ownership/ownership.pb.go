@@ -407,9 +407,13 @@ type Account struct {
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the twin lacks.
 	Damaged bool `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Names the last takeover that it carried out for its directory, if that one left out terms.
-	TakeoverId    uint64 `protobuf:"fixed64,42,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TakeoverId uint64 `protobuf:"fixed64,42,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
+	// Set with damaged: the last entries of the outbox and the inbox that it counted on the other region to have when it gave way.
+	Entrusted *Entrusted `protobuf:"bytes,43,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
+	// Set only in a summary: the dictionary that new writes are compressed with, if no entry of the outbox has carried it yet.
+	UnsentDictionary uint32 `protobuf:"fixed32,44,opt,name=unsent_dictionary,json=unsentDictionary,proto3" json:"unsent_dictionary,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -568,6 +572,88 @@ func (x *Account) GetTakeoverId() uint64 {
 	return 0
 }
 
+func (x *Account) GetEntrusted() *Entrusted {
+	if x != nil {
+		return x.Entrusted
+	}
+	return nil
+}
+
+func (x *Account) GetUnsentDictionary() uint32 {
+	if x != nil {
+		return x.UnsentDictionary
+	}
+	return 0
+}
+
+type Entrusted struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
+	OutboxIncarnation uint64                 `protobuf:"fixed64,2,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
+	InboxOffset       uint64                 `protobuf:"varint,3,opt,name=inbox_offset,json=inboxOffset,proto3" json:"inbox_offset,omitempty"`
+	InboxIncarnation  uint64                 `protobuf:"fixed64,4,opt,name=inbox_incarnation,json=inboxIncarnation,proto3" json:"inbox_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Entrusted) Reset() {
+	*x = Entrusted{}
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entrusted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entrusted) ProtoMessage() {}
+
+func (x *Entrusted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entrusted.ProtoReflect.Descriptor instead.
+func (*Entrusted) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Entrusted) GetOutboxOffset() uint64 {
+	if x != nil {
+		return x.OutboxOffset
+	}
+	return 0
+}
+
+func (x *Entrusted) GetOutboxIncarnation() uint64 {
+	if x != nil {
+		return x.OutboxIncarnation
+	}
+	return 0
+}
+
+func (x *Entrusted) GetInboxOffset() uint64 {
+	if x != nil {
+		return x.InboxOffset
+	}
+	return 0
+}
+
+func (x *Entrusted) GetInboxIncarnation() uint64 {
+	if x != nil {
+		return x.InboxIncarnation
+	}
+	return 0
+}
+
 var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
@@ -599,7 +685,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x12\n" +
-	"\x04lost\x18Z \x01(\bR\x04lost\"\xe2\x04\n" +
+	"\x04lost\x18Z \x01(\bR\x04lost\"\xcc\x05\n" +
 	"\aAccount\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -622,7 +708,14 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +
-	"takeoverId*j\n" +
+	"takeoverId\x12;\n" +
+	"\tentrusted\x18+ \x01(\v2\x1d.homeport.ownership.EntrustedR\tentrusted\x12+\n" +
+	"\x11unsent_dictionary\x18, \x01(\aR\x10unsentDictionary\"\xaf\x01\n" +
+	"\tEntrusted\x12#\n" +
+	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
+	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +
+	"\finbox_offset\x18\x03 \x01(\x04R\vinboxOffset\x12+\n" +
+	"\x11inbox_incarnation\x18\x04 \x01(\x06R\x10inboxIncarnation*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +
@@ -643,27 +736,29 @@ func file_internal_core_shard_ownership_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_ownership_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_core_shard_ownership_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_core_shard_ownership_ownership_proto_goTypes = []any{
 	(Phase)(0),             // 0: homeport.ownership.Phase
 	(*Log)(nil),            // 1: homeport.ownership.Log
 	(*Span)(nil),           // 2: homeport.ownership.Span
 	(*Stranding)(nil),      // 3: homeport.ownership.Stranding
 	(*Account)(nil),        // 4: homeport.ownership.Account
-	(homeportv1.Region)(0), // 5: homeport.v1.Region
+	(*Entrusted)(nil),      // 5: homeport.ownership.Entrusted
+	(homeportv1.Region)(0), // 6: homeport.v1.Region
 }
 var file_internal_core_shard_ownership_ownership_proto_depIdxs = []int32{
 	2, // 0: homeport.ownership.Log.spans:type_name -> homeport.ownership.Span
 	3, // 1: homeport.ownership.Log.strandings:type_name -> homeport.ownership.Stranding
-	5, // 2: homeport.ownership.Account.region:type_name -> homeport.v1.Region
+	6, // 2: homeport.ownership.Account.region:type_name -> homeport.v1.Region
 	0, // 3: homeport.ownership.Account.phase:type_name -> homeport.ownership.Phase
 	1, // 4: homeport.ownership.Account.outbox:type_name -> homeport.ownership.Log
 	1, // 5: homeport.ownership.Account.inbox:type_name -> homeport.ownership.Log
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: homeport.ownership.Account.entrusted:type_name -> homeport.ownership.Entrusted
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_ownership_ownership_proto_init() }
@@ -677,7 +772,7 @@ func file_internal_core_shard_ownership_ownership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_ownership_ownership_proto_rawDesc), len(file_internal_core_shard_ownership_ownership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
