@@ -619,6 +619,39 @@ func TestARejoinThatMeetsALostEntryFilesWhatItsRecordsTell(t *testing.T) {
 	}
 }
 
+// The run of the outbox that has the writes is gone from all three stores. The Raft logs still have their commands.
+func TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	mixed := put("acme", "y", scrambled("new y"), "")
+	mixed.GetCommit().Ops = append(mixed.GetCommit().Ops, &pb.Op{Key: "a"})
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "b", "", "refused"), "other"))
+	c.must(east, mixed)
+	key := scrambled("key")[1:121] // so long that the entry does not lie in the index
+	c.must(east, put("acme", "c", "", key))
+	c.checkpoint()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(_ string, data []byte) {
+			for _, text := range []string{"y\x12z" + scrambled("new y"), key} {
+				if at := bytes.Index(data, []byte(text)); at >= 0 {
+					clear(data[at-8 : at+8])
+				}
+			}
+		})
+	}
+	c.start(east)
+	c.healsItself()
+	var filed []string
+	for _, item := range c.ledger(west) {
+		for _, op := range item.Ops {
+			filed = append(filed, fmt.Sprintf("%s:%d:%v:%v", op.Key, len(op.Value), item.IdempotencyKey == key, item.Incomplete))
+		}
+	}
+	equal(c, "the ledger", strings.Join(filed, " "), "y:122:false:true a:0:false:true c:0:true:false")
+}
+
 func TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed(t *testing.T) {
 	c := stocked(t)
 	c.kill(west)

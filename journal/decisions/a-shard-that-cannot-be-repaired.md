@@ -85,6 +85,9 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   The one whole copy lay in a log file that had been retired and was being written over, beyond the new end, and it was still there seven seconds after its node had noticed the damage.
   We had twice widened the search by one kind of place. Now, when the known entries fail, it reads every byte of every log file and finds proposals by their labels, under the salts of the file's earlier uses too.
   That also covers spare files, and the intact writes of a damaged entry. `replica/rebuild_test.go` has a story for each of the three, and all failed before. The fault is unchanged.
+- **We blamed the checker for failing on writes that were made up from their records.** In seed 1050000246, of an ordinary sweep, such an item had two of its write's five operations. We searched every disk for the write's idempotency key,
+  and the whole command was intact in the leader's Raft log. The search for a damaged value restores only documents, and the damage had hit the bytes around them. The salvage now looks for the command itself
+  (`completeFromCommands`), and the seed passes, on the same course and with the checker unchanged.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -103,8 +106,9 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   A shard whose Raft log has never been trimmed cannot then be emptied by moving its files aside, since it applies that log again and stops at the marker.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
 - It also stops if no index locates a dictionary that no entry has carried yet, whether or not a write needs that dictionary. With both manifests gone, a leader that does give way keeps its segments in a folder that nothing reads.
-- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since. Its item is marked `incomplete`.
-  The simulator's checker makes no allowance for that, so it fails about one run in 300 of those in which a region returns to old disks and the newest is then ruined.
+- A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since, unless the leader's Raft log still has its command. Its item is marked `incomplete`, and the simulator's
+  checker makes no allowance for that. A command without an idempotency key is recognised only by a put that still stands, so such a write is lost if it has none, although the command is intact.
+  Nor are the other replicas' logs searched, or the batches of the other region's log.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.

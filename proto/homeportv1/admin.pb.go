@@ -321,7 +321,7 @@ type StrandedWrite struct {
 	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
 	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.
 	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	// It was made up from its records after damage, so it lacks its deletes, its idempotency key and any put that was overwritten since.
+	// It was made up from its records after damage, so it may lack its deletes, its idempotency key and any put that was overwritten since.
 	Incomplete    bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

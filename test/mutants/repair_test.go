@@ -168,6 +168,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
 	},
 	{
+		"repair: make up a lost entry without the Raft log",
+		[]edit{{"shard/reseed.go", "if origin == r.shard.region {", "if false {"}},
+		catcher{"internal/core", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},
+	},
+	{
 		"repair: give way without a dictionary that no entry has carried",
 		[]edit{{"shard/unsent.go", "return a.UnsentDictionary != 0 &&", "return false &&"}},
 		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},

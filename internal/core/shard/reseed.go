@@ -3,6 +3,8 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,7 +44,7 @@ func (rc *recovery) beginReseed(c *change, ruler *ownership.Account) {
 // As one branch, a retry of the delete in West would pass for what the put builds on, and a replay would undo it.
 //
 // A write whose undo is lost goes without it, as does one whose undo was dropped.
-func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*shardpb.Salvage, bool) {
+func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, proposals iter.Seq[[]byte]) (*shardpb.Salvage, bool) {
 	salvage := &shardpb.Salvage{Origin: origin, First: first}
 	return salvage, s.look(func(r *reading) {
 		r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
@@ -54,7 +56,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*s
 
 		entries := r.entries(origin, first, through, UndoStepEntries, pieceBytes)
 		if len(entries) == 0 && r.err == nil && (r.view.Damaged || len(lost) > 0 && first > log.Trimmed) {
-			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1)), true
+			entries, salvage.Incomplete = r.lostEntries(origin, first, min(through, first+UndoStepEntries-1), proposals), true
 		}
 		undos := r.undoReader(s.region)
 		for i, raw := range entries {
@@ -76,9 +78,9 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues) (*s
 }
 
 // lostEntries makes up for the entries that are missing from an offset on, and at most through another. One that a rejoin has
-// undone is in the ledger. Otherwise a record names the entry that wrote it, so the entry gets those of its puts that still stand.
-// One of which nothing is left becomes an entry that has no effect.
-func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries [][]byte) {
+// undone is in the ledger. Otherwise a record names the entry that wrote it, so the entry gets those of its puts that still stand,
+// and the rest if the Raft log still has its command. One of which nothing is left becomes an entry that has no effect.
+func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals iter.Seq[[]byte]) (entries [][]byte) {
 	readable := max(first, r.view.Log(origin).Trimmed) + 1
 	r.runs(r.log(origin), readable, func(next run) bool {
 		through = min(through, max(next.first, readable)-1)
@@ -94,6 +96,9 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries 
 		}
 		return true
 	})
+	if origin == r.shard.region {
+		r.completeFromCommands(writes, offsetRange{first, through}, proposals)
+	}
 	start, end = r.table(tableLedger)
 	r.scan(start, end, func(_, value []byte) bool {
 		item := &shardpb.Item{}
@@ -108,6 +113,56 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64) (entries 
 		entries = append(entries, codec.Encode(cmp.Or(writes[offset], &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})))
 	}
 	return entries
+}
+
+// Proposals returns what ReadSalvage needs of the Raft log.
+func (s *Shard) Proposals() iter.Seq[[]byte] { return s.group.EveryProposal() }
+
+// completeFromCommands gives the writes at some offsets the operations that no record shows: their deletes, and the puts that
+// have been overwritten. A command has no offset, and may have been refused. Its idempotency record settles both. Without one it is
+// taken for a write only if no other command has all the puts that are left of that, and the write is still marked incomplete.
+func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost offsetRange, proposals iter.Seq[[]byte]) {
+	certain, likely := map[uint64]*shardpb.Entry{}, map[uint64]*shardpb.Entry{}
+	for proposal := range proposals {
+		var command shardpb.Command
+		if command.UnmarshalVT(proposal) != nil || command.GetCommit() == nil {
+			continue
+		}
+		commit := command.GetCommit()
+		for _, op := range commit.Ops {
+			op.IfMatch, op.IfAbsent = "", false
+		}
+		made := func(epoch, seq uint64, incomplete bool) *shardpb.Entry {
+			return &shardpb.Entry{
+				Tenant: commit.Tenant, Ops: commit.Ops, IdempotencyKey: commit.IdempotencyKey, Fingerprint: command.Fingerprint, UnixMs: command.UnixMs,
+				Epoch: epoch, Seq: seq, Incomplete: incomplete,
+			}
+		}
+		if answer := r.findReceipt(commit.Tenant, commit.IdempotencyKey); answer != nil {
+			if answer.fingerprint == command.Fingerprint && answer.origin == r.shard.region && lost.first <= answer.offset && answer.offset <= lost.last {
+				certain[answer.offset] = made(answer.epoch, answer.seq, false)
+			}
+			continue
+		}
+		for offset, left := range writes {
+			if left.Tenant != commit.Tenant || !hasPuts(commit.Ops, left.Ops) {
+				continue
+			}
+			if other := likely[offset]; other == nil {
+				likely[offset] = made(left.Epoch, left.Seq, true)
+			} else if other.Fingerprint != command.Fingerprint || other.IdempotencyKey != commit.IdempotencyKey {
+				likely[offset] = left
+			}
+		}
+	}
+	maps.Copy(writes, likely)
+	maps.Copy(writes, certain)
+}
+
+func hasPuts(ops, puts []*pb.Op) bool {
+	return !slices.ContainsFunc(puts, func(put *pb.Op) bool {
+		return !slices.ContainsFunc(ops, func(op *pb.Op) bool { return op.Key == put.Key && bytes.Equal(op.Value, put.Value) })
+	})
 }
 
 // salvage files the deposed shard's entries, each once however often it is sent.

@@ -44,7 +44,7 @@ func (l *lone) requirePhase(want ownership.Phase) {
 
 func (l *lone) salvageTo(ruler *lone) {
 	for next := l.State().Common + 1; next <= l.Account().Outbox.End; {
-		salvage, _ := l.ReadSalvage(l.region, next, nil)
+		salvage, _ := l.ReadSalvage(l.region, next, nil, nil)
 		ruler.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
 		next += uint64(len(salvage.Entries))
 	}

@@ -141,7 +141,7 @@ func TestStrandedWritesReferToEachOtherButAreSalvagedWhole(t *testing.T) {
 		t.Error("a document crossed the link twice")
 	}
 	for _, l := range []*lone{east, west} {
-		salvage, _ := l.ReadSalvage(pb.East, cut+writes, nil)
+		salvage, _ := l.ReadSalvage(pb.East, cut+writes, nil, nil)
 		before, _ := compression.Unpack(nil, nil, parseRecord(salvage.Entries[0].Undo.Before[0]).packed)
 		if string(before) != fmt.Sprint(writes-2) {
 			t.Errorf("%v salvages the last write as having overwritten %q", l.region, before)

@@ -181,7 +181,7 @@ func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
 	east.put("a", "1")
 	west.takeOverIn(4)
 	east.beginSalvage(west)
-	firstPiece, _ := east.ReadSalvage(east.region, east.State().Common+1, nil)
+	firstPiece, _ := east.ReadSalvage(east.region, east.State().Common+1, nil, nil)
 	west.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: firstPiece}})
 	if filed := len(west.ledger()); filed != 1 {
 		t.Fatalf("the first piece filed %d writes, want 1", filed)

@@ -39,6 +39,9 @@ func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
 	}
 }
 
+// EveryProposal returns each proposal of the group that is intact anywhere in the log's files, committed or not. Ranging over it blocks.
+func (g *Group) EveryProposal() iter.Seq[[]byte] { return g.host.logs.reader().everyProposal(g.id) }
+
 func (g *Group) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
 	var damage []*engine.Damage
 	for _, w := range request.Values {

@@ -119,8 +119,8 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 	}
 	var salvage *shardpb.Salvage
 	var ok bool
-	lost := s.shard.WrittenOff()
-	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost) }, func() {
+	lost, proposals := s.shard.WrittenOff(), s.shard.Proposals()
+	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost, proposals) }, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
 			return
